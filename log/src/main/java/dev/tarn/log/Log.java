@@ -1,0 +1,37 @@
+package dev.tarn.log;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Appends to and reads the replicated log. No method blocks; any thread may call, and futures complete on any. */
+public interface Log extends AutoCloseable {
+    /**
+     * Completes with the record's offset once two regions have it on disk. One caller's appends to a partition are
+     * saved in the order of its calls. Fails with OUTCOME_UNKNOWN when the record may yet be saved; any other code
+     * means that it never will be, as with OVERLOADED when too much is waiting.
+     */
+    CompletableFuture<Long> append(Topic topic, int partition, byte[] value);
+
+    /**
+     * Starts to read saved records from the caller's region's copy.
+     *
+     * @param lastEpoch the epoch of the record before {@code from}, or {@link LogRecord#NO_EPOCH}
+     */
+    Cursor open(Topic topic, int partition, long from, int lastEpoch);
+
+    @Override
+    void close();
+
+    /** Reads one partition in order, a bounded amount ahead of its caller. */
+    interface Cursor extends AutoCloseable {
+        /**
+         * Completes with the next records, at least one, however long that takes; one call at a time. Fails with
+         * NOT_FOUND if the position has been trimmed away, and with CORRUPT if the log was truncated under it.
+         */
+        CompletableFuture<List<LogRecord>> next();
+
+        /** A pending {@link #next} may then never complete. */
+        @Override
+        void close();
+    }
+}

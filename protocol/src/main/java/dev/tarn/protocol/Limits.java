@@ -1,0 +1,32 @@
+package dev.tarn.protocol;
+
+/** Input past these is refused with {@link ErrorCode#TOO_LARGE}. */
+public final class Limits {
+    public static final int KEY_BYTES = 4096;
+    public static final int VALUE_BYTES = 16 << 20;
+    public static final int KEYS_PER_REQUEST = 10_000;
+    /** The values of one batch-get, or the writes of one request, together. */
+    public static final int REQUEST_BYTES = 64 << 20;
+
+    public static final int PARTITIONS = 16_384;
+    public static final int NESTING_DEPTH = 64;
+    public static final int TOKEN_CHARS = 256 << 10;
+    /** One log record: the largest key and value, with room for framing. */
+    public static final int LOG_RECORD_BYTES = VALUE_BYTES + (64 << 10);
+
+    private Limits() {}
+
+    public static void checkKey(byte[] key) {
+        check("A key's size in bytes", key.length, KEY_BYTES);
+    }
+
+    public static void checkValue(byte[] value) {
+        check("A value's size in bytes", value.length, VALUE_BYTES);
+    }
+
+    public static void check(String what, long actual, long limit) {
+        if (actual > limit) {
+            throw new TarnException(ErrorCode.TOO_LARGE, what + " is " + actual + "; the limit is " + limit);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tarn.protocol.config;
+
+/**
+ * One process of a cluster. It may use {@link #PORTS} ports from {@code port} on.
+ *
+ * @param zone nodes of one zone may fail together
+ * @param host the name by which others reach it
+ * @param listen the address that it binds
+ * @param dir holds its data, and nothing else
+ */
+public record NodeConfig(
+        String name, Role role, String region, String zone, String host, String listen, int port, String dir) {
+
+    public static final int PORTS = 4;
+
+    /** Tarn's protocol on a server or controller, Kafka's on a log node, and HTTP on a gateway. */
+    public String address() {
+        return host + ":" + port;
+    }
+
+    /** On a log node: Kafka's metadata quorum. */
+    public int quorumPort() {
+        return port + 1;
+    }
+
+    /** On a gateway. */
+    public int redisPort() {
+        return port + 1;
+    }
+
+    /** On a log node: where its peers compare their disks with its own. */
+    public int guardPort() {
+        return port + 2;
+    }
+
+    /** Metrics, and the liveness and readiness checks. */
+    public int metricsPort() {
+        return port + 3;
+    }
+}

@@ -1,0 +1,10 @@
+package dev.tarn.protocol.runtime;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's side of {@link Transport#call}. It is called on a network thread, and must not block. */
+public interface CallHandler {
+    CompletableFuture<Reply> handle(Call call);
+}

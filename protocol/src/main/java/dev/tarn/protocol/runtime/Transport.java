@@ -1,0 +1,20 @@
+package dev.tarn.protocol.runtime;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls to other nodes, by {@code host:port}. Any thread may call, and futures complete on any thread. They fail
+ * with a TarnException: the node's own, or UNAVAILABLE when it can't be reached or doesn't answer in time.
+ */
+public interface Transport {
+    CompletableFuture<Reply> call(String address, Call call, long timeoutMs);
+
+    CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
+
+    /** Opens the connection that gets will use, so that the first one isn't slow. */
+    default void warm(String address) {}
+}
