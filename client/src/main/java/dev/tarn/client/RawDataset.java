@@ -1,0 +1,94 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.get.View;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dataset's keys and values as bytes: the way to use a dataset of opaque bytes, and the stored form of a dataset of
+ * records. Reads fail with a TarnException; writes report theirs in the result. Don't change a key's array while a
+ * read of it is under way.
+ */
+public final class RawDataset {
+    private final String name;
+    private final Reader reader;
+    private final Writer writer;
+
+    RawDataset(String name, Reader reader, Writer writer) {
+        this.name = name;
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    public ValueResult<byte[]> get(byte[] key) {
+        return get(key, ReadOptions.DEFAULT);
+    }
+
+    public ValueResult<byte[]> get(byte[] key, ReadOptions options) {
+        return await(getAsync(key, options));
+    }
+
+    public CompletableFuture<ValueResult<byte[]>> getAsync(byte[] key, ReadOptions options) {
+        return getAllAsync(List.of(key), options).thenApply(ReadResult::only);
+    }
+
+    public ReadResult<byte[]> getAll(List<byte[]> keys) {
+        return getAll(keys, ReadOptions.DEFAULT);
+    }
+
+    public ReadResult<byte[]> getAll(List<byte[]> keys, ReadOptions options) {
+        return await(getAllAsync(keys, options));
+    }
+
+    public CompletableFuture<ReadResult<byte[]>> getAllAsync(List<byte[]> keys, ReadOptions options) {
+        return getAllAsync(dataset -> keys, null, options);
+    }
+
+    /**
+     * For callers whose keys depend on the dataset's key columns.
+     *
+     * @param keys encodes the keys. It is called again if the client turns out to have known an outdated dataset.
+     * @param view what to return in place of whole values
+     */
+    public CompletableFuture<ReadResult<byte[]>> getAllAsync(
+            Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return reader.read(name, keys, view, options);
+    }
+
+    public WriteResult put(byte[] key, byte[] value) {
+        return write(List.of(Write.put(key, value)));
+    }
+
+    public WriteResult delete(byte[] key) {
+        return write(List.of(Write.delete(key)));
+    }
+
+    public WriteResult write(List<Write> writes) {
+        return await(writeAsync(writes));
+    }
+
+    /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */
+    public CompletableFuture<WriteResult> writeAsync(List<Write> writes) {
+        return writeAsync(writes, null);
+    }
+
+    /** Later reads in the session show the writes that were saved. */
+    public CompletableFuture<WriteResult> writeAsync(List<Write> writes, @Nullable Session session) {
+        List<Write> copy = List.copyOf(writes);
+        return writeAsync(dataset -> copy, session);
+    }
+
+    /**
+     * For callers whose writes depend on the dataset's schemas.
+     *
+     * @param writes encodes the batch. If it throws, it is called once more with a dataset that is up to date.
+     */
+    public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes, @Nullable Session session) {
+        return writer.write(name, writes, session);
+    }
+}

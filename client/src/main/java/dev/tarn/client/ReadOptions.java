@@ -1,0 +1,29 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** How to read. Start from {@link #DEFAULT} or {@link #in}. */
+public record ReadOptions(@Nullable Session session, Duration timeout) {
+    /** No session, and a timeout that outlasts a failover of the log. */
+    public static final ReadOptions DEFAULT = new ReadOptions(null, Duration.ofSeconds(10));
+
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+
+    public ReadOptions {
+        if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(MAX_TIMEOUT) > 0) {
+            throw new TarnException(ErrorCode.INVALID, "A read's timeout must be from 1 ms to 1 hour, not " + timeout);
+        }
+    }
+
+    /** Reads never go back on what the session has seen. */
+    public static ReadOptions in(Session session) {
+        return new ReadOptions(session, DEFAULT.timeout);
+    }
+
+    public ReadOptions withTimeout(Duration timeout) {
+        return new ReadOptions(session, timeout);
+    }
+}

@@ -1,0 +1,6 @@
+package dev.tarn.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a get of one key: its value, or null if it is absent. Version and lag are as in {@link ReadResult}. */
+public record ValueResult<V>(@Nullable V value, long version, long lagMs) {}

@@ -1,0 +1,39 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.TarnException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a batch of writes. A batch is not atomic, and Tarn never sends a write twice.
+ *
+ * @param outcomes one for each write, in order; empty if the batch was refused before anything was sent
+ * @param failure null when all were saved. Its code is OUTCOME_UNKNOWN unless the outcome is REFUSED.
+ */
+public record WriteResult(
+        Outcome outcome, List<Outcome> outcomes, @Nullable TarnException failure) {
+
+    public enum Outcome {
+        /** On disk in two regions. For a batch: every write is. */
+        SAVED,
+        /** Not saved, and never will be. For a batch: no write is. */
+        REFUSED,
+        /** It may be saved, now or later. For a batch: any other mix. */
+        UNKNOWN
+    }
+
+    static WriteResult refused(TarnException cause) {
+        return new WriteResult(Outcome.REFUSED, List.of(), cause);
+    }
+
+    public boolean saved() {
+        return outcome == Outcome.SAVED;
+    }
+
+    /** Throws the failure unless everything was saved. */
+    public void requireSaved() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+}
