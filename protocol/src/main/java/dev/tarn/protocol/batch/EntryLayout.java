@@ -1,0 +1,61 @@
+package dev.tarn.protocol.batch;
+
+import dev.tarn.protocol.Limits;
+
+/**
+ * One key and value, the same in a block and on a server's disk: {@code crc32c:4 keyLength:2 valueLength:4}, any
+ * further header fields, the key, the value. The checksum covers all that follows it.
+ *
+ * @param headerBytes where the key starts
+ */
+public record EntryLayout(int headerBytes) {
+    /** A base's entries have no further header fields. */
+    public static final EntryLayout BASE = new EntryLayout(10);
+
+    private static final int KEY_LENGTH = 4;
+    private static final int VALUE_LENGTH = 6;
+
+    public static int keyLength(byte[] bytes, int entry) {
+        return LittleEndian.getUnsignedShort(bytes, entry + KEY_LENGTH);
+    }
+
+    public static int valueLength(byte[] bytes, int entry) {
+        return LittleEndian.getInt(bytes, entry + VALUE_LENGTH);
+    }
+
+    /** The size that an entry would have. Refuses a key or value past the {@link Limits}. */
+    public int sizeOf(byte[] key, byte[] value) {
+        Limits.checkKey(key);
+        Limits.checkValue(value);
+        return headerBytes + key.length + value.length;
+    }
+
+    /** Writes an entry whose further header fields are already in place. */
+    public void write(byte[] bytes, int entry, byte[] key, byte[] value) {
+        LittleEndian.putUnsignedShort(bytes, entry + KEY_LENGTH, key.length);
+        LittleEndian.putInt(bytes, entry + VALUE_LENGTH, value.length);
+        System.arraycopy(key, 0, bytes, entry + headerBytes, key.length);
+        System.arraycopy(value, 0, bytes, entry + headerBytes + key.length, value.length);
+        Crc.stamp(bytes, entry, headerBytes + key.length + value.length);
+    }
+
+    /** The size that an entry's header states, or -1 if it is past the limits or the bytes available. */
+    public int statedSize(byte[] bytes, int entry, long available) {
+        if (available < headerBytes) {
+            return -1;
+        }
+        int keyLength = keyLength(bytes, entry);
+        int valueLength = valueLength(bytes, entry);
+        if (keyLength > Limits.KEY_BYTES || valueLength < 0 || valueLength > Limits.VALUE_BYTES) {
+            return -1;
+        }
+        int size = headerBytes + keyLength + valueLength;
+        return size <= available ? size : -1;
+    }
+
+    /** An entry's size, or -1 unless it lies within the array and matches its checksum. */
+    public int verifiedSize(byte[] bytes, int entry) {
+        int size = statedSize(bytes, entry, bytes.length - entry);
+        return size >= 0 && Crc.matches(bytes, entry, size) ? size : -1;
+    }
+}
