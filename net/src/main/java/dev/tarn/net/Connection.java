@@ -1,0 +1,227 @@
+package dev.tarn.net;
+
+import com.google.common.net.HostAndPort;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling side of one connection, opened again whenever a request finds it closed. Any thread may send; all other
+ * state belongs to the event loop. Requests that are waiting together leave in one write.
+ */
+final class Connection {
+    private static final int CONNECT_TIMEOUT_MS = 1500;
+    private static final int SWEEP_PERIOD_MS = 25;
+    /** After a cut, TCP's own retries can take minutes to notice that it has healed. A new connection doesn't. */
+    private static final int SILENCE_LIMIT_MS = 3000;
+
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final String address;
+    private final String clusterId;
+    private final EventLoop loop;
+    private final Queue<Request<?>> outbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean flushScheduled = new AtomicBoolean();
+    private final IntObjectMap<Request<?>> awaited = new IntObjectHashMap<>();
+    private @Nullable ChannelFuture connecting;
+    private int lastId;
+    private boolean sweepScheduled;
+    private long silentSinceMs = NOT_WAITING;
+
+    Connection(String address, String clusterId, EventLoop loop) {
+        this.address = address;
+        this.clusterId = clusterId;
+        this.loop = loop;
+    }
+
+    <R> Request<R> send(Request<R> request) {
+        outbox.add(request);
+        wake();
+        return request;
+    }
+
+    /** Connects if need be, and writes what is waiting. */
+    void wake() {
+        if (flushScheduled.compareAndSet(false, true)) {
+            try {
+                loop.execute(this::flush);
+            } catch (RejectedExecutionException closed) {
+                flushScheduled.set(false);
+                failUnsent(unavailable("the client is closed"));
+            }
+        }
+    }
+
+    private void flush() {
+        flushScheduled.set(false);
+        ChannelFuture attempt = connecting == null ? connect() : connecting;
+        if (attempt.isSuccess()) {
+            writeOutbox(attempt.channel());
+        }
+        scheduleSweep();
+    }
+
+    private ChannelFuture connect() {
+        HostAndPort target = HostAndPort.fromString(address);
+        ChannelFuture attempt = new Bootstrap()
+                .group(loop)
+                .channel(Sockets.clientChannel())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
+                .handler(new Replies())
+                .connect(target.getHost(), target.getPort());
+        connecting = attempt;
+        attempt.addListener(done -> {
+            if (done.isSuccess()) {
+                ByteBuf hello = attempt.channel().alloc().buffer();
+                Frames.writeHello(hello, clusterId);
+                attempt.channel().writeAndFlush(hello);
+                writeOutbox(attempt.channel());
+            } else {
+                TarnException failure = unavailable(String.valueOf(done.cause().getMessage()));
+                failUnsent(failure);
+                drop(attempt.channel(), failure);
+            }
+        });
+        return attempt;
+    }
+
+    private void writeOutbox(Channel channel) {
+        if (outbox.isEmpty()) {
+            return;
+        }
+        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            failUnsent(new TarnException(ErrorCode.OVERLOADED, address + " is not taking requests fast enough"));
+            return;
+        }
+        ByteBuf out = channel.alloc().directBuffer(2048);
+        for (Request<?> request = outbox.poll(); request != null; request = outbox.poll()) {
+            append(request, out);
+        }
+        channel.writeAndFlush(out, channel.voidPromise());
+    }
+
+    private void append(Request<?> request, ByteBuf out) {
+        int start = out.writerIndex();
+        lastId = lastId % Integer.MAX_VALUE + 1;
+        try {
+            request.write(out, lastId);
+            awaited.put(lastId, request);
+        } catch (RuntimeException e) {
+            out.writerIndex(start);
+            request.completeExceptionally(e);
+        }
+    }
+
+    /** One timer for all of a connection's deadlines costs far less than one for each. */
+    private void scheduleSweep() {
+        if (!sweepScheduled && !(awaited.isEmpty() && outbox.isEmpty())) {
+            sweepScheduled = true;
+            loop.schedule(this::sweep, SWEEP_PERIOD_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sweep() {
+        sweepScheduled = false;
+        long nowMs = ThreadLoop.clockMs();
+        List<Request<?>> expired = new ArrayList<>();
+        Predicate<Request<?>> expire = request -> request.deadlineMs <= nowMs && expired.add(request);
+        outbox.removeIf(expire);
+        List<Integer> expiredIds = new ArrayList<>();
+        for (IntObjectMap.PrimitiveEntry<Request<?>> entry : awaited.entries()) {
+            if (expire.test(entry.value())) {
+                expiredIds.add(entry.key());
+            }
+        }
+        expiredIds.forEach(awaited::remove);
+        if (!expired.isEmpty()) {
+            TarnException failure = unavailable("no answer in time");
+            expired.forEach(request -> request.completeExceptionally(failure));
+            silentSinceMs = Math.min(silentSinceMs, nowMs);
+            if (nowMs - silentSinceMs > SILENCE_LIMIT_MS && connecting != null && connecting.isDone()) {
+                drop(connecting.channel(), failure);
+            }
+        }
+        scheduleSweep();
+    }
+
+    private void drop(Channel channel, TarnException failure) {
+        if (connecting != null && connecting.channel().equals(channel)) {
+            connecting = null;
+            silentSinceMs = NOT_WAITING;
+            List<Request<?>> lost = List.copyOf(awaited.values());
+            awaited.clear();
+            lost.forEach(request -> request.completeExceptionally(failure));
+            if (!outbox.isEmpty()) {
+                wake();
+            }
+        }
+        channel.close();
+    }
+
+    private void failUnsent(TarnException failure) {
+        // Taken out first, since a caller may answer a failure by sending again.
+        List<Request<?>> unsent = new ArrayList<>();
+        for (Request<?> request = outbox.poll(); request != null; request = outbox.poll()) {
+            unsent.add(request);
+        }
+        unsent.forEach(request -> request.completeExceptionally(failure));
+    }
+
+    private TarnException unavailable(String cause) {
+        return new TarnException(ErrorCode.UNAVAILABLE, "Can't reach " + address + ": " + cause);
+    }
+
+    private final class Replies extends Frames.Reader {
+        @Override
+        void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
+            if (id == 0) {
+                drop(
+                        context.channel(),
+                        Frames.toException(Frames.parse(Reply.parser(), body).getFailure()));
+                return;
+            }
+            Request<?> request = awaited.remove(id);
+            if (request != null) {
+                request.onReply(type, body);
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            silentSinceMs = NOT_WAITING;
+            super.channelReadComplete(context);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            drop(context.channel(), unavailable("the connection was closed"));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            drop(context.channel(), unavailable(String.valueOf(cause.getMessage())));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tarn.net;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.tarn.proto.Failure;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * The framing of Tarn's protocol: {@code length:4 type:1 id:4 body}, where the length is the body's. A reply carries
+ * its request's id. A connection opens with a HELLO, which is answered only if it is refused, under id 0.
+ */
+final class Frames {
+    static final int FORMAT = 1;
+    static final int HEADER_BYTES = 9;
+    static final int MAX_BODY_BYTES = Limits.REQUEST_BYTES + (1 << 20);
+    static final int MAX_HELLO_BYTES = 1024;
+
+    /** The format number and the cluster's id. */
+    static final byte HELLO = 1;
+    /** A Call, or its Reply. A get that fails is answered with one too. */
+    static final byte CALL = 2;
+
+    static final byte GET = 3;
+
+    private Frames() {}
+
+    /** Writes a header whose length {@link #end} fills in, and returns where the frame starts. */
+    static int begin(ByteBuf out, byte type, int id) {
+        int start = out.writerIndex();
+        out.writeInt(0).writeByte(type).writeInt(id);
+        return start;
+    }
+
+    static void end(ByteBuf out, int start) {
+        out.setInt(start, out.writerIndex() - start - HEADER_BYTES);
+    }
+
+    static void writeHello(ByteBuf out, String clusterId) {
+        int start = begin(out, HELLO, 0);
+        out.writeInt(FORMAT).writeCharSequence(clusterId, StandardCharsets.UTF_8);
+        end(out, start);
+    }
+
+    static void checkHello(byte type, ByteBuf body, String clusterId) {
+        if (type != HELLO || body.readableBytes() < Integer.BYTES || body.readInt() != FORMAT) {
+            throw new TarnException(ErrorCode.INVALID, "This node speaks only format " + FORMAT + " of the protocol");
+        }
+        if (!body.toString(StandardCharsets.UTF_8).equals(clusterId)) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "This node belongs to another cluster");
+        }
+    }
+
+    static void writeCall(ByteBuf out, int id, MessageLite message) {
+        int size = message.getSerializedSize();
+        Limits.check("A message's size in bytes", size, MAX_BODY_BYTES);
+        int start = begin(out.ensureWritable(HEADER_BYTES + size), CALL, id);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(out.nioBuffer(out.writerIndex(), size)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        end(out.writerIndex(out.writerIndex() + size), start);
+    }
+
+    static <T> T parse(Parser<T> parser, ByteBuf body) {
+        try {
+            return parser.parseFrom(body.nioBuffer());
+        } catch (InvalidProtocolBufferException e) {
+            throw new TarnException(ErrorCode.INVALID, "The message is malformed: " + e.getMessage(), e);
+        }
+    }
+
+    static Reply toReply(TarnException failure) {
+        return Reply.newBuilder()
+                .setFailure(Failure.newBuilder().setCode(failure.code().name()).setMessage(failure.getMessage()))
+                .build();
+    }
+
+    static TarnException toException(Failure failure) {
+        return new TarnException(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
+    }
+
+    /** Hands each whole frame to a subclass in place, without a trip through the pipeline. */
+    abstract static class Reader extends ByteToMessageDecoder {
+        /** The body is valid only during the call. */
+        abstract void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body);
+
+        int maxBodyBytes() {
+            return MAX_BODY_BYTES;
+        }
+
+        @Override
+        protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+            while (in.readableBytes() >= HEADER_BYTES) {
+                int start = in.readerIndex();
+                int length = in.getInt(start);
+                Limits.check("A frame's size in bytes", Integer.toUnsignedLong(length), maxBodyBytes());
+                if (in.readableBytes() - HEADER_BYTES < length) {
+                    return;
+                }
+                in.skipBytes(HEADER_BYTES);
+                onFrame(context, in.getByte(start + 4), in.getInt(start + 5), in.readSlice(length));
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tarn.net;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import io.netty.channel.EventLoopGroup;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Keeps two connections to each node, so that a get never waits behind a large call. */
+public final class NettyTransport implements Transport, AutoCloseable {
+    private final ClusterConfig cluster;
+    private final EventLoopGroup eventLoops;
+    private final ThreadLoop loop = new ThreadLoop("tarn-loop");
+    private final Map<String, Connection> forCalls = new ConcurrentHashMap<>();
+    private final Map<String, Connection> forGets = new ConcurrentHashMap<>();
+
+    public NettyTransport(ClusterConfig cluster, int threads) {
+        this.cluster = cluster;
+        this.eventLoops = Sockets.eventLoops("tarn-caller", threads);
+    }
+
+    /** A loop that lives as long as this transport. */
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+        return connection(forCalls, address).send(Request.of(call, timeoutMs));
+    }
+
+    @Override
+    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+        return connection(forGets, address).send(Request.of(request, timeoutMs));
+    }
+
+    @Override
+    public void warm(String address) {
+        connection(forGets, address).wake();
+    }
+
+    private Connection connection(Map<String, Connection> connections, String address) {
+        Connection known = connections.get(address);
+        return known != null
+                ? known
+                : connections.computeIfAbsent(address, key -> new Connection(key, cluster.id(), eventLoops.next()));
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        Sockets.stop(eventLoops);
+    }
+}

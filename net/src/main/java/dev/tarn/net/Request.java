@@ -1,0 +1,68 @@
+package dev.tarn.net;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.protocol.get.RequestCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+
+/** A request on its way, and the future of its reply. */
+abstract class Request<R> extends CompletableFuture<R> {
+    final long deadlineMs;
+
+    Request(long timeoutMs) {
+        deadlineMs = ThreadLoop.clockMs() + timeoutMs;
+    }
+
+    abstract void write(ByteBuf out, int id);
+
+    abstract R decode(byte type, ByteBuf body);
+
+    final void onReply(byte type, ByteBuf body) {
+        try {
+            complete(decode(type, body));
+        } catch (RuntimeException e) {
+            completeExceptionally(e);
+        }
+    }
+
+    static Request<Reply> of(Call call, long timeoutMs) {
+        return new Request<>(timeoutMs) {
+            @Override
+            void write(ByteBuf out, int id) {
+                Frames.writeCall(out, id, call);
+            }
+
+            @Override
+            Reply decode(byte type, ByteBuf body) {
+                Reply reply = Frames.parse(Reply.parser(), body);
+                if (reply.hasFailure()) {
+                    throw Frames.toException(reply.getFailure());
+                }
+                return reply;
+            }
+        };
+    }
+
+    static Request<GetReply> of(GetRequest get, long timeoutMs) {
+        return new Request<>(timeoutMs) {
+            @Override
+            void write(ByteBuf out, int id) {
+                int start = Frames.begin(out, Frames.GET, id);
+                RequestCodec.write(get, out);
+                Frames.end(out, start);
+            }
+
+            @Override
+            GetReply decode(byte type, ByteBuf body) {
+                if (type != Frames.GET) {
+                    throw Frames.toException(Frames.parse(Reply.parser(), body).getFailure());
+                }
+                return ReplyCodec.read(body);
+            }
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tarn.net;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.runtime.CallHandler;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+
+/** Listens for Tarn's protocol. */
+public final class RpcServer implements AutoCloseable {
+    private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+    private final EventLoopGroup eventLoops;
+    private final Channel listener;
+
+    private RpcServer(EventLoopGroup eventLoops, Channel listener) {
+        this.eventLoops = eventLoops;
+        this.listener = listener;
+    }
+
+    /** For a node that takes calls alone. */
+    public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls) {
+        GetService noGets = (request, exchange) ->
+                exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
+        return start(cluster, listen, port, calls, noGets, 1);
+    }
+
+    public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls, GetService gets) {
+        return start(cluster, listen, port, calls, gets, Runtime.getRuntime().availableProcessors());
+    }
+
+    private static RpcServer start(
+            ClusterConfig cluster, String listen, int port, CallHandler calls, GetService gets, int threads) {
+        EventLoopGroup eventLoops = Sockets.eventLoops("tarn-listener", threads);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(Sockets.serverChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_REPLIES)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new ServedConnection(cluster.id(), calls, gets));
+                    }
+                })
+                .bind(listen, port)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            Sockets.stop(eventLoops);
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Can't listen on " + listen + ":" + port + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        return new RpcServer(eventLoops, bound.channel());
+    }
+
+    public int port() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        Sockets.stop(eventLoops);
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tarn.net;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.runtime.CallHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering side of one connection. Replies to requests that arrived together leave in one write. */
+final class ServedConnection extends Frames.Reader {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedConnection.class);
+    /** How long a peer may take to say hello, or leave its replies unread. */
+    private static final int STALL_LIMIT_S = 30;
+
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    private final String clusterId;
+    private final CallHandler calls;
+    private final GetService gets;
+    private boolean greeted;
+    private boolean reading;
+    private @Nullable Future<?> stallTimer;
+
+    ServedConnection(String clusterId, CallHandler calls, GetService gets) {
+        this.clusterId = clusterId;
+        this.calls = calls;
+        this.gets = gets;
+    }
+
+    @Override
+    int maxBodyBytes() {
+        return greeted ? Frames.MAX_BODY_BYTES : Frames.MAX_HELLO_BYTES;
+    }
+
+    @Override
+    void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
+        if (!greeted) {
+            Frames.checkHello(type, body, clusterId);
+            greeted = true;
+            setStalled(context, false);
+            return;
+        }
+        reading = true;
+        Exchange exchange = new Exchange(context, id);
+        try {
+            if (context.channel().bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+                throw new TarnException(ErrorCode.OVERLOADED, "Too many replies are waiting to be read");
+            }
+            switch (type) {
+                case Frames.GET -> gets.serve(body, exchange);
+                case Frames.CALL ->
+                    calls.handle(Frames.parse(Call.parser(), body)).whenComplete(exchange::answer);
+                default -> throw new TarnException(ErrorCode.INVALID, "Unknown frame type " + type);
+            }
+        } catch (RuntimeException e) {
+            exchange.fail(TarnException.from(e));
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        // The decoder's own version would go on reading from a peer that doesn't read its replies.
+        discardSomeReadBytes();
+        reading = false;
+        context.flush();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        setStalled(context, true);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        boolean writable = context.channel().isWritable();
+        context.channel().config().setAutoRead(writable);
+        setStalled(context, !writable);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        setStalled(context, false);
+    }
+
+    private void setStalled(ChannelHandlerContext context, boolean stalled) {
+        if (stallTimer != null) {
+            stallTimer.cancel(false);
+        }
+        stallTimer =
+                stalled ? context.executor().schedule(() -> context.close(), STALL_LIMIT_S, TimeUnit.SECONDS) : null;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof DecoderException && cause.getCause() instanceof TarnException refusal) {
+            internalBuffer().skipBytes(actualReadableBytes());
+            ByteBuf out = context.alloc().directBuffer();
+            Frames.writeCall(out, 0, Frames.toReply(refusal));
+            context.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the connection from {}", context.channel().remoteAddress(), cause);
+        }
+        context.close();
+    }
+
+    private final class Exchange implements GetService.Exchange {
+        private final ChannelHandlerContext context;
+        private final int id;
+
+        Exchange(ChannelHandlerContext context, int id) {
+            this.context = context;
+            this.id = id;
+        }
+
+        @Override
+        public ByteBuf allocate(int bytes) {
+            ByteBuf out = context.alloc().directBuffer(Frames.HEADER_BYTES + bytes);
+            Frames.begin(out, Frames.GET, id);
+            return out;
+        }
+
+        @Override
+        public void reply(ByteBuf allocated) {
+            Frames.end(allocated, 0);
+            send(allocated);
+        }
+
+        @Override
+        public void fail(TarnException failure) {
+            if (failure.code() == ErrorCode.INTERNAL) {
+                LOG.error("A request failed", failure);
+            }
+            send(Frames.toReply(failure));
+        }
+
+        void answer(Reply reply, @Nullable Throwable failure) {
+            if (failure != null) {
+                fail(TarnException.from(failure));
+            } else if (reply.getSerializedSize() > Frames.MAX_BODY_BYTES) {
+                fail(new TarnException(ErrorCode.TOO_LARGE, "The reply is too large to send"));
+            } else {
+                send(reply);
+            }
+        }
+
+        private void send(Reply reply) {
+            ByteBuf out = context.alloc().directBuffer(Frames.HEADER_BYTES + reply.getSerializedSize());
+            Frames.writeCall(out, id, reply);
+            send(out);
+        }
+
+        private void send(ByteBuf frame) {
+            if (context.executor().inEventLoop() && reading) {
+                context.write(frame, context.voidPromise());
+            } else {
+                context.writeAndFlush(frame, context.voidPromise());
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tarn.net;
+
+import dev.tarn.protocol.runtime.Loop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A loop on a real thread. All loops of a process share one clock. Tasks given after it is closed are dropped. */
+public final class ThreadLoop implements Loop, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
+    private final ScheduledThreadPoolExecutor thread;
+
+    public ThreadLoop(String name) {
+        thread = new ScheduledThreadPoolExecutor(
+                1, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
+        thread.setRemoveOnCancelPolicy(true);
+    }
+
+    static long clockMs() {
+        return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+    }
+
+    @Override
+    public long nowMs() {
+        return clockMs();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        thread.execute(() -> runLogged(task));
+    }
+
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+        Future<?> scheduled = thread.schedule(() -> runLogged(task), delayMs, TimeUnit.MILLISECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("A task failed", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}

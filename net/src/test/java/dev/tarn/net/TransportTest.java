@@ -1,0 +1,125 @@
+package dev.tarn.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StreamFeed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+    private static final ClusterConfig CLUSTER = new ClusterConfig("one", List.of());
+    private static final long NEVER_ANSWERED = -1;
+    private static final long REFUSED = -2;
+
+    private RpcServer server = RpcServer.start(CLUSTER, "127.0.0.1", 0, TransportTest::answerWithThatManyBytes);
+    private final int port = server.port();
+    private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
+
+    private static CompletableFuture<Reply> answerWithThatManyBytes(Call call) {
+        long size = call.getFetchStream().getFrom();
+        if (size == REFUSED) {
+            throw new TarnException(ErrorCode.CONFLICT, "no");
+        }
+        return size == NEVER_ANSWERED
+                ? new CompletableFuture<>()
+                : CompletableFuture.supplyAsync(() -> Reply.newBuilder()
+                        .setStreamFeed(StreamFeed.newBuilder().setChunk(ByteString.copyFrom(new byte[(int) size])))
+                        .build());
+    }
+
+    private CompletableFuture<Integer> ask(NettyTransport caller, long size, long timeoutMs) {
+        Call call = Call.newBuilder()
+                .setFetchStream(FetchStream.newBuilder().setFrom(size))
+                .build();
+        return caller.call("127.0.0.1:" + port, call, timeoutMs)
+                .thenApply(reply -> reply.getStreamFeed().getChunk().size());
+    }
+
+    private static TarnException failureOf(CompletableFuture<?> future) {
+        return TarnException.from(catchThrowable(future::join));
+    }
+
+    @AfterEach
+    void stop() {
+        transport.close();
+        server.close();
+    }
+
+    @Test
+    void concurrentCallsEachGetTheirOwnReply() {
+        List<CompletableFuture<Integer>> replies = IntStream.range(0, 2000)
+                .parallel()
+                .mapToObj(size -> ask(transport, size, 30_000))
+                .toList();
+        assertThat(replies.stream().map(CompletableFuture::join))
+                .isEqualTo(IntStream.range(0, 2000).boxed().toList());
+        assertThat(ask(transport, 20 << 20, 30_000).join()).isEqualTo(20 << 20);
+    }
+
+    @Test
+    void failuresKeepTheirCode() {
+        assertThat(failureOf(ask(transport, REFUSED, 30_000)).code()).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(failureOf(ask(transport, NEVER_ANSWERED, 50)).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void reconnectsAfterARestart() {
+        ask(transport, 1, 30_000).join();
+        CompletableFuture<Integer> inFlight = ask(transport, NEVER_ANSWERED, 600_000);
+        server.close();
+        assertThat(failureOf(inFlight).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        server = RpcServer.start(CLUSTER, "127.0.0.1", port, TransportTest::answerWithThatManyBytes);
+        await().ignoreExceptions().until(() -> ask(transport, 7, 30_000).join() == 7);
+    }
+
+    @Test
+    void refusesAnotherCluster() {
+        try (NettyTransport stranger = new NettyTransport(new ClusterConfig("two", List.of()), 1)) {
+            assertThat(failureOf(ask(stranger, 1, 30_000))).hasMessageContaining("another cluster");
+        }
+    }
+
+    @Test
+    void randomFramesLeaveTheServerAnswering() throws IOException {
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            ByteBuf out = Unpooled.buffer();
+            if (round % 4 != 0) {
+                Frames.writeHello(out, CLUSTER.id());
+            }
+            byte[] noise = new byte[random.nextInt(64)];
+            random.nextBytes(noise);
+            int start = Frames.begin(out, (byte) random.nextInt(5), 1);
+            Frames.end(out.writeBytes(noise), start);
+            out.writeBytes(noise);
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                socket.setSoTimeout(30_000);
+                socket.getOutputStream().write(ByteBufUtil.getBytes(out));
+                assertThat(socket.getInputStream().read()).isNotNegative();
+            } catch (SocketException reset) {
+                // Hanging up is a fair answer to noise too.
+            }
+        }
+        assertThat(ask(transport, 3, 30_000).join()).isEqualTo(3);
+    }
+}

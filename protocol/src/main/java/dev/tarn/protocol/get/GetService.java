@@ -1,0 +1,20 @@
+package dev.tarn.protocol.get;
+
+import dev.tarn.protocol.TarnException;
+import io.netty.buffer.ByteBuf;
+
+/** A server's side of a batch-get, on encoded bytes so that values go from the store to the socket in one copy. */
+public interface GetService {
+    /** Must not block. The request's buffer is valid only during the call. */
+    void serve(ByteBuf request, Exchange exchange);
+
+    /** Takes one reply or one failure, from any thread. */
+    interface Exchange {
+        /** A direct buffer with room for this many bytes after its writer index. */
+        ByteBuf allocate(int bytes);
+
+        void reply(ByteBuf allocated);
+
+        void fail(TarnException failure);
+    }
+}

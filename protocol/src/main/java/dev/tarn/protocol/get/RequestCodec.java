@@ -1,0 +1,177 @@
+package dev.tarn.protocol.get;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire form of a {@link GetRequest}, big-endian:
+ *
+ * <pre>
+ * request = dataset:8 version:8 waitMs:4 count:4 viewLength:4 view key*
+ * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
+ * </pre>
+ *
+ * An instance reads requests one after another, without allocating for their keys.
+ */
+public final class RequestCodec {
+    private static final int HEADER_BYTES = 28;
+    private static final int HAS_POSITION = 0x8000;
+    private static final int RETAINED_BYTES = 1 << 20;
+    private static final byte FIELDS = 0;
+    private static final byte SCORE = 1;
+
+    private ByteBuffer body = ByteBuffer.allocate(0);
+    private int[] keyOffsets = new int[0];
+    private int[] keyLengths = new int[0];
+    private long[] minPositions = new long[0];
+    private long datasetId;
+    private long version;
+    private int waitMs;
+    private int count;
+    private @Nullable View view;
+
+    public static void write(GetRequest request, ByteBuf out) {
+        byte[][] keys = request.keys();
+        ByteBuf view = request.view() == null ? Unpooled.EMPTY_BUFFER : encode(request.view());
+        out.writeLong(request.datasetId()).writeLong(request.version()).writeInt(request.waitMs());
+        out.writeInt(keys.length).writeInt(view.readableBytes()).writeBytes(view);
+        for (int i = 0; i < keys.length; i++) {
+            long minPosition = request.minPositions()[i];
+            if (minPosition == 0) {
+                out.writeShort(keys[i].length);
+            } else {
+                out.writeShort(keys[i].length | HAS_POSITION).writeLong(minPosition);
+            }
+            out.writeBytes(keys[i]);
+        }
+    }
+
+    /** Reads a request, whose parts the other methods then give. Leaves the buffer's indexes as they are. */
+    public void read(ByteBuf in) {
+        int length = in.readableBytes();
+        if (length > body.capacity() || body.capacity() > RETAINED_BYTES) {
+            body = ByteBuffer.allocate(length);
+        }
+        in.getBytes(in.readerIndex(), body.array(), 0, length);
+        body.clear().limit(length);
+        try {
+            readHeader(in);
+            readKeys();
+        } catch (TarnException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new TarnException(ErrorCode.INVALID, "The get request is malformed", e);
+        }
+    }
+
+    private void readHeader(ByteBuf in) {
+        datasetId = body.getLong();
+        version = body.getLong();
+        waitMs = body.getInt();
+        count = body.getInt();
+        Limits.check("The number of keys", Integer.toUnsignedLong(count), Limits.KEYS_PER_REQUEST);
+        int viewLength = body.getInt();
+        view = viewLength == 0 ? null : decodeView(in.slice().slice(HEADER_BYTES, viewLength));
+        body.position(HEADER_BYTES + viewLength);
+    }
+
+    private void readKeys() {
+        if (count > keyOffsets.length) {
+            keyOffsets = new int[count];
+            keyLengths = new int[count];
+            minPositions = new long[count];
+        }
+        for (int i = 0; i < count; i++) {
+            int header = Short.toUnsignedInt(body.getShort());
+            minPositions[i] = (header & HAS_POSITION) == 0 ? 0 : body.getLong();
+            keyLengths[i] = header & ~HAS_POSITION;
+            keyOffsets[i] = body.position();
+            Limits.check("A key's size in bytes", keyLengths[i], Limits.KEY_BYTES);
+            body.position(keyOffsets[i] + keyLengths[i]);
+        }
+    }
+
+    public long datasetId() {
+        return datasetId;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public int waitMs() {
+        return waitMs;
+    }
+
+    public @Nullable View view() {
+        return view;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** Holds every key, each at its {@link #keyOffset}. */
+    public byte[] keyBytes() {
+        return body.array();
+    }
+
+    public int keyOffset(int key) {
+        return keyOffsets[key];
+    }
+
+    public int keyLength(int key) {
+        return keyLengths[key];
+    }
+
+    public long minPosition(int key) {
+        return minPositions[key];
+    }
+
+    private static ByteBuf encode(View view) {
+        ByteBuf out = Unpooled.buffer();
+        if (view instanceof View.Fields fields) {
+            out.writeByte(FIELDS);
+            fields.names().forEach(name -> writeText(name, out));
+        } else if (view instanceof View.Score score) {
+            out.writeByte(SCORE).writeBoolean(score.metric() == View.Metric.COSINE);
+            writeText(score.field(), out);
+            for (float component : score.query()) {
+                out.writeFloat(component);
+            }
+        }
+        return out;
+    }
+
+    private static View decodeView(ByteBuf in) {
+        if (in.readByte() == FIELDS) {
+            List<String> names = new ArrayList<>();
+            while (in.isReadable()) {
+                names.add(readText(in));
+            }
+            return new View.Fields(names);
+        }
+        View.Metric metric = in.readBoolean() ? View.Metric.COSINE : View.Metric.DOT;
+        String field = readText(in);
+        float[] query = new float[in.readableBytes() / Float.BYTES];
+        in.nioBuffer().asFloatBuffer().get(query);
+        return new View.Score(field, metric, query);
+    }
+
+    private static void writeText(String text, ByteBuf out) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        out.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    private static String readText(ByteBuf in) {
+        return in.readSlice(in.readInt()).toString(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tarn.protocol.get;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+    private static final byte[][] KEYS = {{1, 2}, {}, {3}};
+    private static final View SCORE = new View.Score("embedding", View.Metric.COSINE, new float[] {1.5f, -2});
+
+    private static ByteBuf request(View view) {
+        ByteBuf out = Unpooled.buffer();
+        RequestCodec.write(new GetRequest(7, 3, KEYS, new long[] {0, 9, 1L << 40}, 50, view), out);
+        return out;
+    }
+
+    private static ByteBuf reply() {
+        ByteBuf out = Unpooled.buffer();
+        ReplyCodec.writeHeader(out, 4, Long.MAX_VALUE, 3);
+        ReplyCodec.writeAnswerHead(out, Outcome.FOUND, 0, 2);
+        out.writeBytes(KEYS[0]);
+        ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, 12, 0);
+        ReplyCodec.writeAnswerHead(out, Outcome.BEHIND, 0, 0);
+        return out;
+    }
+
+    @Test
+    void requestsSurviveTheWire() {
+        RequestCodec codec = new RequestCodec();
+        for (View view : Arrays.asList(SCORE, null, new View.Fields(List.of("a", "é")))) {
+            codec.read(request(view));
+            assertThat(codec.view()).usingRecursiveComparison().isEqualTo(view);
+            assertThat(List.of(codec.datasetId(), codec.version(), codec.minPosition(0), codec.minPosition(2)))
+                    .containsExactly(7L, 3L, 0L, 1L << 40);
+            for (int i = 0; i < KEYS.length; i++) {
+                int start = codec.keyOffset(i);
+                assertThat(Arrays.copyOfRange(codec.keyBytes(), start, start + codec.keyLength(i)))
+                        .isEqualTo(KEYS[i]);
+            }
+        }
+    }
+
+    @Test
+    void repliesSurviveTheWire() {
+        GetReply reply = ReplyCodec.read(reply());
+        assertThat(reply.lagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);
+        assertThat(reply.outcomes()).containsExactly(Outcome.FOUND, Outcome.ABSENT, Outcome.BEHIND);
+        assertThat(reply.values()).isDeepEqualTo(new byte[][] {KEYS[0], null, null});
+        assertThat(reply.positions()).containsExactly(0, 12, 0);
+    }
+
+    @Test
+    void damagedBytesAreReadOrRefusedCleanly() {
+        Random random = new Random(1);
+        int refused = 0;
+        for (int round = 0; round < 20_000; round++) {
+            ByteBuf bytes = round % 2 == 0 ? request(SCORE) : reply();
+            bytes.setByte(random.nextInt(bytes.writerIndex()), random.nextInt());
+            bytes.writerIndex(bytes.writerIndex() - random.nextInt(3));
+            try {
+                if (round % 2 == 0) {
+                    new RequestCodec().read(bytes);
+                } else {
+                    ReplyCodec.read(bytes);
+                }
+            } catch (TarnException expected) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(10_000, 19_999);
+    }
+}
