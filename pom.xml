@@ -21,6 +21,7 @@
     <module>net</module>
     <module>records</module>
     <module>log</module>
+    <module>memory-log</module>
     <module>client</module>
     <module>push</module>
     <module>spark</module>

@@ -1,0 +1,203 @@
+package dev.tarn.log;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds one producer from a thread of its own. A record waits here, in its topic's line, until the producer takes it.
+ * A failure before then is certain, and any failure after it leaves the outcome unknown. Nothing is ever sent twice
+ * but by the producer's idempotent retry.
+ */
+final class Appender implements AutoCloseable {
+    private static final long MAX_WAITING_BYTES = 2L * Limits.REQUEST_BYTES;
+    private static final int OVERHEAD_BYTES = 128;
+    private static final long RETRY_MS = 2;
+    private static final long IDLE_MS = 200;
+    private static final long REMAKE_PRODUCER_MS = 500;
+
+    private final Lane lane;
+    private final Supplier<Producer<byte[], byte[]>> producers;
+    private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private final Thread thread;
+    private volatile boolean closed;
+
+    // Only the thread touches these.
+    private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
+    private @Nullable Producer<byte[], byte[]> producer;
+
+    Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers) {
+        this.lane = lane;
+        this.producers = producers;
+        thread = Threads.daemon("tarn-log-append-" + lane, this::run);
+        thread.start();
+    }
+
+    CompletableFuture<Long> append(String topic, int partition, byte[] value) {
+        Append append = new Append(new ProducerRecord<>(topic, partition, null, value));
+        if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES) {
+            refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
+            return append.result;
+        }
+        arrivals.add(append);
+        if (closed && arrivals.remove(append)) {
+            refuse(append, KafkaLog.closedError());
+        }
+        return append.result;
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                lineUpArrivals();
+                lines.values().forEach(this::send);
+                lines.values().removeIf(Queue::isEmpty);
+            }
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+        } finally {
+            closed = true;
+            lines.values().forEach(line -> line.forEach(append -> refuse(append, KafkaLog.closedError())));
+            for (Append append = arrivals.poll(); append != null; append = arrivals.poll()) {
+                refuse(append, KafkaLog.closedError());
+            }
+            dropProducer();
+        }
+    }
+
+    private void lineUpArrivals() throws InterruptedException {
+        long waitMs = lines.isEmpty() ? IDLE_MS : producer == null ? REMAKE_PRODUCER_MS : RETRY_MS;
+        Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
+        for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
+            lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())
+                    .add(append);
+        }
+    }
+
+    private void send(Queue<Append> line) {
+        for (Append append = line.peek(); append != null; append = line.peek()) {
+            Exception refusal = offer(append);
+            if (refusal == null) {
+                waitingBytes.addAndGet(-append.bytes());
+            } else if (refusal instanceof AuthenticationException) {
+                refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
+            } else if (refusal instanceof AuthorizationException) {
+                refuse(append, notSent(ErrorCode.FORBIDDEN, refusal));
+            } else if (!(refusal instanceof RetriableException) || append.expired()) {
+                refuse(append, notSent(ErrorCode.UNAVAILABLE, refusal));
+            } else {
+                return;
+            }
+            line.remove();
+        }
+    }
+
+    /** Returns why the producer did not take the record, or null if it did. */
+    private @Nullable Exception offer(Append append) {
+        try {
+            if (producer == null) {
+                producer = producers.get();
+            }
+            append.refusal = null;
+            producer.send(append.record, append);
+            return append.refusal;
+        } catch (KafkaException | IllegalStateException broken) {
+            // A producer can break after it has queued the record.
+            boolean mayBeQueued = producer != null;
+            if (mayBeQueued) {
+                append.result.completeExceptionally(unknown(broken));
+            }
+            dropProducer();
+            return broken;
+        }
+    }
+
+    private void dropProducer() {
+        if (producer != null) {
+            Producer<byte[], byte[]> dropped = producer;
+            producer = null;
+            dropped.close(Duration.ofSeconds(1));
+        }
+    }
+
+    private void refuse(Append append, TarnException reason) {
+        waitingBytes.addAndGet(-append.bytes());
+        append.result.completeExceptionally(reason);
+    }
+
+    private static TarnException notSent(ErrorCode code, Exception cause) {
+        String why = cause instanceof RetriableException
+                ? "no broker answered in time, or the topic doesn't exist"
+                : cause.getMessage();
+        return new TarnException(code, "The log did not take the write: " + why, cause);
+    }
+
+    private static TarnException unknown(Exception cause) {
+        return new TarnException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "The log did not confirm the write, which may or may not be saved: " + cause.getMessage(),
+                cause);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        Threads.awaitEnd(thread);
+    }
+
+    private final class Append implements Callback {
+        final ProducerRecord<byte[], byte[]> record;
+        final CompletableFuture<Long> result = new CompletableFuture<>();
+        final long arrivalNanos = System.nanoTime();
+
+        @Nullable
+        Exception refusal;
+
+        Append(ProducerRecord<byte[], byte[]> record) {
+            this.record = record;
+        }
+
+        long bytes() {
+            return (long) record.value().length + OVERHEAD_BYTES;
+        }
+
+        boolean expired() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos) > lane.deliveryTimeoutMs;
+        }
+
+        @Override
+        public void onCompletion(RecordMetadata saved, @Nullable Exception failure) {
+            if (Thread.currentThread() == thread) {
+                // The producer calls back inside send() only when it has not queued the record.
+                refusal = failure;
+            } else if (failure != null) {
+                result.completeExceptionally(unknown(failure));
+            } else if (saved.hasOffset()) {
+                result.complete(saved.offset());
+            } else {
+                result.completeExceptionally(unknown(new KafkaException("the broker named no offset")));
+            }
+        }
+    }
+}

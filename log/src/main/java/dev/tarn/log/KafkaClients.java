@@ -1,0 +1,89 @@
+package dev.tarn.log;
+
+import com.google.common.primitives.Longs;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
+public final class KafkaClients {
+    private static final int ADMIN_TIMEOUT_MS = 15_000;
+
+    private final ClusterConfig cluster;
+
+    public KafkaClients(ClusterConfig cluster) {
+        this.cluster = cluster;
+    }
+
+    public Admin admin() {
+        Map<String, Object> settings = common(Lane.LIVE);
+        settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
+        return Admin.create(settings);
+    }
+
+    Producer<byte[], byte[]> producer(Lane lane) {
+        Map<String, Object> settings = common(lane);
+        settings.put(ProducerConfig.ACKS_CONFIG, "all");
+        settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+        settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, lane.deliveryTimeoutMs);
+        // The appender does the waiting, so that a topic that is missing holds up no other.
+        settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 0);
+        settings.put(ProducerConfig.LINGER_MS_CONFIG, 1);
+        settings.put(ProducerConfig.BATCH_SIZE_CONFIG, lane.batchBytes);
+        settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, lane.requestsInFlight);
+        settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaLayout.MAX_BATCH_BYTES);
+        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(8, KafkaLayout.MAX_BATCH_BYTES, 256 << 20));
+        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    Consumer<byte[], byte[]> consumer(Lane lane, String region) {
+        Map<String, Object> settings = common(lane);
+        settings.put(ConsumerConfig.CLIENT_RACK_CONFIG, region);
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
+        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it.
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
+        settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.max(1 << 20, lane.batchBytes));
+        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
+        // Also how long a consumer stays with a copy that has stopped following its leader.
+        settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    static long shareOfHeap(int divisor, long min, long max) {
+        return Longs.constrainToRange(Runtime.getRuntime().maxMemory() / divisor, min, max);
+    }
+
+    private Map<String, Object> common(Lane lane) {
+        List<String> brokers =
+                cluster.nodes(Role.LOG).stream().map(NodeConfig::address).toList();
+        Map<String, Object> settings = new HashMap<>();
+        settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
+        settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, lane.requestTimeoutMs);
+        settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1000);
+        settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 1500);
+        settings.put(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 50);
+        settings.put(CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, 250);
+        settings.put(CommonClientConfigs.SEND_BUFFER_CONFIG, KafkaLayout.SOCKET_BUFFER_BYTES);
+        settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, KafkaLayout.SOCKET_BUFFER_BYTES);
+        settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+        settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        return settings;
+    }
+}

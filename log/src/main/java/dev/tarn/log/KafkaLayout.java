@@ -1,0 +1,127 @@
+package dev.tarn.log;
+
+import com.google.common.hash.Hashing;
+import com.google.common.math.IntMath;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** How a cluster's log maps onto Kafka: topic names, broker ids, and where the copies go. */
+public final class KafkaLayout {
+    /** The largest record with Kafka's own framing. */
+    public static final int MAX_BATCH_BYTES = Limits.LOG_RECORD_BYTES + 4096;
+
+    /**
+     * Leaves socket buffers to the kernel, which grows them to fit the link. Kafka's 100 KB would cap a link between
+     * regions, and Linux cuts a larger fixed size down to about 200 KB.
+     */
+    public static final int SOCKET_BUFFER_BYTES = -1;
+
+    private final List<List<NodeConfig>> brokersByRegion;
+    private final String prefix;
+    private final Pattern names;
+
+    public KafkaLayout(ClusterConfig cluster) {
+        brokersByRegion = cluster.regions().stream()
+                .map(region -> cluster.nodes(Role.LOG, region))
+                .filter(brokers -> !brokers.isEmpty())
+                .toList();
+        if (brokersByRegion.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "The cluster has no log node");
+        }
+        if (brokers().stream().map(KafkaLayout::brokerId).distinct().count()
+                < brokers().size()) {
+            throw new TarnException(ErrorCode.INVALID, "Two log nodes' names give the same broker id; rename one");
+        }
+        prefix = "tarn-" + cluster.id().replaceAll("[^A-Za-z0-9]", "-") + "-";
+        names = Pattern.compile(prefix + "(?:control|stream-([0-9a-f]{16})|batch-([0-9a-f]{16})-([0-9a-f]{16}))");
+    }
+
+    /** Follows from the name alone, so that editing the cluster file renumbers no broker. */
+    public static int brokerId(NodeConfig node) {
+        return Hashing.murmur3_32_fixed()
+                        .hashString(node.name(), StandardCharsets.UTF_8)
+                        .asInt()
+                >>> 2;
+    }
+
+    public List<NodeConfig> brokers() {
+        return brokersByRegion.stream().flatMap(List::stream).toList();
+    }
+
+    /** The members of Kafka's metadata quorum: each region's first log node. */
+    public List<NodeConfig> voters() {
+        return brokersByRegion.stream().map(brokers -> brokers.get(0)).toList();
+    }
+
+    /** How many regions must have a record on disk before it is acknowledged. */
+    public int majority() {
+        return brokersByRegion.size() / 2 + 1;
+    }
+
+    public String name(Topic topic) {
+        return prefix
+                + switch (topic.kind()) {
+                    case CONTROL -> "control";
+                    case STREAM -> "stream-%016x".formatted(topic.datasetId());
+                    case BATCH -> "batch-%016x-%016x".formatted(topic.datasetId(), topic.pushId());
+                };
+    }
+
+    /** Empty for a topic that is not this cluster's. */
+    Optional<Topic> parse(String name) {
+        Matcher match = names.matcher(name);
+        if (!match.matches()) {
+            return Optional.empty();
+        }
+        if (match.group(1) != null) {
+            return Optional.of(Topic.stream(id(match, 1)));
+        }
+        return Optional.of(match.group(2) == null ? Topic.CONTROL : Topic.batch(id(match, 2), id(match, 3)));
+    }
+
+    private static long id(Matcher match, int group) {
+        return Long.parseUnsignedLong(match.group(group), 16);
+    }
+
+    /** One broker of each region, the preferred leader first. Copies and leaders both go round evenly. */
+    List<Integer> replicas(Topic topic, int partition) {
+        int regions = brokersByRegion.size();
+        long turn = ((topic.datasetId() ^ topic.pushId()) >>> 32) + partition;
+        List<Integer> replicas = new ArrayList<>();
+        for (int i = 0; i < regions; i++) {
+            List<NodeConfig> brokers = brokersByRegion.get((int) ((turn + i) % regions));
+            // Without the shift, a region with as many brokers as there are regions would lead from only one.
+            long shift = turn / leastCommonMultiple(regions, brokers.size());
+            replicas.add(brokerId(brokers.get((int) ((turn + shift) % brokers.size()))));
+        }
+        return replicas;
+    }
+
+    private static int leastCommonMultiple(int a, int b) {
+        return a * b / IntMath.gcd(a, b);
+    }
+
+    Map<String, String> topicSettings(Topic topic) {
+        return Map.of(
+                "flush.messages", "1",
+                "min.insync.replicas", String.valueOf(majority()),
+                "unclean.leader.election.enable", "false",
+                "message.timestamp.type", "LogAppendTime",
+                "retention.ms", "-1",
+                "retention.bytes", "-1",
+                "max.message.bytes", String.valueOf(MAX_BATCH_BYTES),
+                // Space comes back a segment at a time, and a batch topic is only ever deleted whole.
+                "segment.bytes", String.valueOf(topic.kind() == Topic.Kind.BATCH ? 1 << 30 : 128 << 20));
+    }
+}

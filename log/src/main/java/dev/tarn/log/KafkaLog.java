@@ -1,0 +1,91 @@
+package dev.tarn.log;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The log on Kafka. It starts no thread and opens no connection until it is used. Futures complete on threads that
+ * all callers share, so a callback must not block.
+ */
+public final class KafkaLog implements Log {
+    private final KafkaClients clients;
+    private final String region;
+    private final LoadingCache<Topic, String> names;
+    private final Map<Lane, Appender> appenders = new EnumMap<>(Lane.class);
+    private final Map<Lane, List<Reader>> readers = new EnumMap<>(Lane.class);
+    private boolean closed;
+
+    public KafkaLog(ClusterConfig cluster, String region) {
+        this.clients = new KafkaClients(cluster);
+        this.region = region;
+        this.names =
+                CacheBuilder.newBuilder().maximumSize(4096).build(CacheLoader.from(new KafkaLayout(cluster)::name));
+    }
+
+    @Override
+    public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
+        try {
+            Limits.check("A log record's size in bytes", value.length, Limits.LOG_RECORD_BYTES);
+            return appender(Lane.of(topic)).append(names.getUnchecked(topic), partition, value);
+        } catch (TarnException refused) {
+            return CompletableFuture.failedFuture(refused);
+        }
+    }
+
+    private synchronized Appender appender(Lane lane) {
+        checkOpen();
+        return appenders.computeIfAbsent(lane, unused -> new Appender(lane, () -> clients.producer(lane)));
+    }
+
+    @Override
+    public synchronized Cursor open(Topic topic, int partition, long from, int lastEpoch) {
+        checkOpen();
+        if (partition < 0 || from < 0) {
+            throw new TarnException(ErrorCode.INVALID, "There is no offset " + from + " in partition " + partition);
+        }
+        Lane lane = Lane.of(topic);
+        TopicPartition target = new TopicPartition(names.getUnchecked(topic), partition);
+        List<Reader> candidates = readers.computeIfAbsent(lane, unused -> new ArrayList<>());
+        for (Reader reader : candidates) {
+            Optional<Cursor> cursor = reader.open(target, from, lastEpoch);
+            if (cursor.isPresent()) {
+                return cursor.get();
+            }
+        }
+        Reader reader = new Reader(lane, () -> clients.consumer(lane, region));
+        candidates.add(reader);
+        return reader.open(target, from, lastEpoch).orElseThrow();
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw closedError();
+        }
+    }
+
+    static TarnException closedError() {
+        return new TarnException(ErrorCode.UNAVAILABLE, "The connection to the log is closed");
+    }
+
+    /** Appends that are still open get a second to finish, and then fail. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        appenders.values().forEach(Appender::close);
+        readers.values().forEach(lane -> lane.forEach(Reader::close));
+    }
+}

@@ -1,0 +1,208 @@
+package dev.tarn.log;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/** Manages the log's topics. It connects at first use. A call that fails with UNAVAILABLE may have taken effect. */
+public final class KafkaLogAdmin implements LogAdmin {
+    /** Kafka refuses to create more than 10,000 in one request. */
+    private static final int PARTITIONS_PER_REQUEST = 4096;
+
+    private final KafkaLayout layout;
+    private final KafkaClients clients;
+    private final ExecutorService thread =
+            Executors.newSingleThreadExecutor(task -> Threads.daemon("tarn-log-admin", task));
+    private volatile @Nullable Admin admin;
+
+    public KafkaLogAdmin(ClusterConfig cluster) {
+        layout = new KafkaLayout(cluster);
+        clients = new KafkaClients(cluster);
+    }
+
+    @Override
+    public CompletableFuture<Void> create(Topic topic, int partitions) {
+        if (partitions < 1 || partitions > Limits.PARTITIONS) {
+            return CompletableFuture.failedFuture(new TarnException(
+                    ErrorCode.INVALID, "A log needs 1 to " + Limits.PARTITIONS + " partitions, not " + partitions));
+        }
+        List<List<Integer>> steps =
+                Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
+        CompletableFuture<Void> done = createFirst(topic, steps.get(0));
+        for (List<Integer> step : steps.subList(1, steps.size())) {
+            done = done.thenCompose(unused -> grow(topic, step));
+        }
+        return done;
+    }
+
+    private CompletableFuture<Void> createFirst(Topic topic, List<Integer> partitions) {
+        Map<Integer, List<Integer>> assignment = partitions.stream()
+                .collect(Collectors.toMap(partition -> partition, partition -> layout.replicas(topic, partition)));
+        NewTopic request = new NewTopic(layout.name(topic), assignment).configs(layout.topicSettings(topic));
+        return change(kafka -> kafka.createTopics(List.of(request)).all(), TopicExistsException.class);
+    }
+
+    private CompletableFuture<Void> grow(Topic topic, List<Integer> partitions) {
+        NewPartitions request = NewPartitions.increaseTo(
+                partitions.get(0) + partitions.size(),
+                partitions.stream()
+                        .map(partition -> layout.replicas(topic, partition))
+                        .toList());
+        return change(
+                kafka -> kafka.createPartitions(Map.of(layout.name(topic), request))
+                        .all(),
+                InvalidPartitionsException.class);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(Topic topic) {
+        return change(
+                kafka -> kafka.deleteTopics(List.of(layout.name(topic))).all(), UnknownTopicOrPartitionException.class);
+    }
+
+    @Override
+    public CompletableFuture<Set<Topic>> topics() {
+        return call(kafka -> kafka.listTopics().names())
+                .thenApply(names -> names.stream()
+                        .sorted()
+                        .flatMap(name -> layout.parse(name).stream())
+                        .collect(ImmutableSet.toImmutableSet()));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> startOffsets(Topic topic, int partitions) {
+        return offsets(topic, partitions, OffsetSpec.earliest());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> endOffsets(Topic topic, int partitions) {
+        return offsets(topic, partitions, OffsetSpec.latest());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
+        // Negative times have special meanings in Kafka's protocol.
+        OffsetSpec time = OffsetSpec.forTimestamp(Math.max(0, timeMs));
+        return endOffsets(topic, partitions)
+                .thenCompose(ends -> offsets(topic, partitions, time)
+                        .thenApply(found -> IntStream.range(0, partitions)
+                                .mapToObj(i -> found.get(i) < 0 ? ends.get(i) : found.get(i))
+                                .toList()));
+    }
+
+    private CompletableFuture<List<Long>> offsets(Topic topic, int count, OffsetSpec spec) {
+        String name = layout.name(topic);
+        List<TopicPartition> partitions = IntStream.range(0, count)
+                .mapToObj(partition -> new TopicPartition(name, partition))
+                .toList();
+        return call(kafka -> kafka.listOffsets(Maps.toMap(partitions, unused -> spec))
+                        .all())
+                .thenApply(found -> partitions.stream()
+                        .map(partition ->
+                                Objects.requireNonNull(found.get(partition)).offset())
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(Topic topic, List<Long> offsets) {
+        String name = layout.name(topic);
+        Map<TopicPartition, RecordsToDelete> request = new HashMap<>();
+        for (int partition = 0; partition < offsets.size(); partition++) {
+            // Kafka takes -1 to mean everything.
+            if (offsets.get(partition) > 0) {
+                request.put(new TopicPartition(name, partition), RecordsToDelete.beforeOffset(offsets.get(partition)));
+            }
+        }
+        return call(kafka -> kafka.deleteRecords(request).all());
+    }
+
+    /** A change that Kafka refuses with {@code alreadyDone} has been made before. */
+    private CompletableFuture<Void> change(
+            Function<Admin, KafkaFuture<Void>> request, Class<? extends Exception> alreadyDone) {
+        return call(request).exceptionally(failure -> {
+            TarnException known = TarnException.from(failure);
+            if (alreadyDone.isInstance(known.getCause())) {
+                return null;
+            }
+            throw known;
+        });
+    }
+
+    private <T> CompletableFuture<T> call(Function<Admin, KafkaFuture<T>> request) {
+        try {
+            return CompletableFuture.supplyAsync(() -> request.apply(connect()), thread)
+                    .thenCompose(KafkaFuture::toCompletionStage)
+                    .exceptionally(failure -> {
+                        throw translate(failure instanceof CompletionException ? failure.getCause() : failure);
+                    });
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(KafkaLog.closedError());
+        }
+    }
+
+    private Admin connect() {
+        Admin connected = admin;
+        if (connected == null) {
+            connected = clients.admin();
+            admin = connected;
+        }
+        return connected;
+    }
+
+    private static TarnException translate(@Nullable Throwable cause) {
+        ErrorCode code = ErrorCode.UNAVAILABLE;
+        if (cause instanceof AuthenticationException) {
+            code = ErrorCode.UNAUTHENTICATED;
+        } else if (cause instanceof AuthorizationException) {
+            code = ErrorCode.FORBIDDEN;
+        } else if (cause instanceof OffsetOutOfRangeException) {
+            code = ErrorCode.INVALID;
+        }
+        return new TarnException(code, "A request to the log failed: " + cause, cause);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!thread.isShutdown()) {
+            thread.execute(() -> {
+                Admin connected = admin;
+                if (connected != null) {
+                    connected.close(Duration.ZERO);
+                }
+            });
+            thread.shutdown();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tarn.log.memory;
+
+import dev.tarn.log.LogRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The records of one partition, from its start offset on. */
+final class MemoryPartition {
+    private static final int RECORDS_PER_READ = 64;
+
+    private final List<LogRecord> records = new ArrayList<>();
+    private long start;
+    private int epoch;
+
+    long start() {
+        return start;
+    }
+
+    long end() {
+        return start + records.size();
+    }
+
+    long append(byte[] value, long timeMs) {
+        records.add(new LogRecord(end(), epoch, timeMs, value));
+        return end() - 1;
+    }
+
+    List<LogRecord> read(long from, int lastEpoch) {
+        if (from < start) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "Offset " + from + " has been trimmed from the log");
+        }
+        if (lastEpoch != LogRecord.NO_EPOCH
+                && from > start
+                && (from > end() || records.get(index(from - 1)).epoch() != lastEpoch)) {
+            throw new TarnException(ErrorCode.CORRUPT, "The log was truncated below offset " + from);
+        }
+        return List.copyOf(records.subList(index(from), index(from + RECORDS_PER_READ)));
+    }
+
+    long offsetAt(long timeMs) {
+        return records.stream()
+                .filter(record -> record.appendTimeMs() >= timeMs)
+                .mapToLong(LogRecord::offset)
+                .findFirst()
+                .orElse(end());
+    }
+
+    void trim(long offset) {
+        if (offset > end()) {
+            throw new TarnException(ErrorCode.INVALID, "Offset " + offset + " is past the log's end");
+        }
+        records.subList(0, index(offset)).clear();
+        start = Math.max(start, offset);
+    }
+
+    void truncate(long end) {
+        records.subList(index(end), records.size()).clear();
+        epoch++;
+    }
+
+    private int index(long offset) {
+        return (int) Math.max(0, Math.min(offset - start, records.size()));
+    }
+}
