@@ -1,0 +1,138 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClaimRegion;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Decision;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import org.jspecify.annotations.Nullable;
+
+/** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
+public final class ControlFold {
+    /** The format of control records and of the state. */
+    public static final int FORMAT = 1;
+
+    /** The state before the first record. */
+    public static final ClusterState EMPTY =
+            ClusterState.newBuilder().setFormat(FORMAT).build();
+
+    /**
+     * What a record did.
+     *
+     * @param state stands after the record, even a rejected one
+     * @param rejection why the record changed nothing else
+     * @param notable whether those who follow the state should hear of it at once
+     */
+    public record Outcome(ClusterState state, @Nullable TarnException rejection, boolean notable) {}
+
+    private ControlFold() {}
+
+    /**
+     * Folds in the record at an offset. One that is folded in already is skipped.
+     *
+     * @throws TarnException CORRUPT if its format is newer than this release's
+     */
+    public static Outcome apply(ClusterState state, long offset, ControlRecord record) {
+        checkFormat(record.getFormat());
+        if (offset < state.getNextOffset()) {
+            return new Outcome(state, null, false);
+        }
+        ClusterState.Builder next = state.toBuilder().setNextOffset(offset + 1);
+        try {
+            switch (record.getChangeCase()) {
+                case COMMAND -> command(next, offset, record.getCommand());
+                case DECISION -> decision(next, offset, record.getDecision());
+                case CLAIM_REGION -> RegionRules.claim(next, record.getClaimRegion());
+                case SNAPSHOT, CHANGE_NOT_SET -> {}
+            }
+        } catch (TarnException rejection) {
+            return new Outcome(state.toBuilder().setNextOffset(offset + 1).build(), rejection, record.hasCommand());
+        }
+        ClusterState after = next.build();
+        return new Outcome(after, null, notable(state, after, record));
+    }
+
+    public static ControlRecord record(Command command) {
+        return ControlRecord.newBuilder().setFormat(FORMAT).setCommand(command).build();
+    }
+
+    public static ControlRecord record(Decision decision) {
+        return ControlRecord.newBuilder()
+                .setFormat(FORMAT)
+                .setDecision(decision)
+                .build();
+    }
+
+    public static ControlRecord record(ClaimRegion claim) {
+        return ControlRecord.newBuilder()
+                .setFormat(FORMAT)
+                .setClaimRegion(claim)
+                .build();
+    }
+
+    /** Refuses a record or a state that a newer release wrote. */
+    public static void checkFormat(int format) {
+        if (Integer.compareUnsigned(format, FORMAT) > 0) {
+            throw new TarnException(
+                    ErrorCode.CORRUPT,
+                    "The control state has format " + format + ", and this release reads up to " + FORMAT);
+        }
+    }
+
+    private static void command(ClusterState.Builder state, long offset, Command command) {
+        switch (command.getActionCase()) {
+            case CREATE_DATASET -> DatasetRules.create(state, offset, command);
+            case DELETE_DATASET -> DatasetRules.delete(state, command);
+            case DRAIN_REGION -> RegionRules.drainRegion(state, command.getDrainRegion());
+            case DRAIN_SERVER -> RegionRules.drainServer(state, command.getDrainServer());
+            case REMOVE_SERVER -> RegionRules.removeServer(state, command.getRemoveServer());
+            case ACTION_NOT_SET -> throw Rejections.invalid("The command has no action that this release knows");
+            default -> state.putDatasets(command.getDataset(), changeDataset(state, offset, command));
+        }
+    }
+
+    private static Dataset changeDataset(ClusterState.Builder state, long offset, Command command) {
+        Dataset.Builder dataset =
+                States.requireDataset(state, command.getDataset(), command.getDatasetId()).toBuilder();
+        switch (command.getActionCase()) {
+            case ADD_SCHEMA -> DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
+            case OPEN_STREAM -> dataset.setStreamed(true);
+            case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
+            case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
+            case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
+            case SEAL_PUSH -> PushRules.seal(dataset, command.getSealPush());
+            case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());
+            case ABORT_PUSH -> PushRules.abort(dataset, command.getAbortPush());
+            case ROLL_BACK_FROM -> VersionRules.rollBack(dataset, offset, command.getRollBackFrom());
+            default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());
+        }
+        return dataset.build();
+    }
+
+    private static void decision(ClusterState.Builder state, long offset, Decision decision) {
+        String region = decision.getRegion();
+        RegionRules.checkTerm(state, region, decision.getTerm());
+        switch (decision.getActionCase()) {
+            case HEARTBEAT -> RegionRules.heartbeat(state, region, decision.getHeartbeat());
+            case PROGRESS -> RegionRules.progress(state, region, decision.getProgress());
+            case UPDATE_SERVERS -> RegionRules.updateServers(state, region, decision.getUpdateServers());
+            case PLACE -> DatasetRules.place(state, region, decision.getPlace());
+            case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
+            case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
+            case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
+        }
+    }
+
+    private static boolean notable(ClusterState before, ClusterState after, ControlRecord record) {
+        if (!record.getDecision().hasHeartbeat()) {
+            return record.hasCommand() || record.hasDecision() || record.hasClaimRegion();
+        }
+        Decision decision = record.getDecision();
+        return !before.getRegionsOrThrow(decision.getRegion()).getProgress().equals(decision.getHeartbeat())
+                || after.getRegionsMap().keySet().stream()
+                        .anyMatch(region -> States.alive(before, region) != States.alive(after, region));
+    }
+}

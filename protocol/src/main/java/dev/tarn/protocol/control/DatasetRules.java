@@ -1,0 +1,156 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Place;
+import dev.tarn.proto.Quota;
+import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The fold's rules for a dataset's life, schemas and placement. */
+final class DatasetRules {
+    /** Safe in a URL and a file name, and before the colon of a Redis key. */
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+
+    private static final int RETIRED_IDS_KEPT = 1024;
+
+    private DatasetRules() {}
+
+    static void create(ClusterState.Builder state, long offset, Command command) {
+        String name = command.getDataset();
+        long id = command.getDatasetId();
+        CreateDataset create = command.getCreateDataset();
+        if (state.containsDatasets(name)) {
+            if (state.getDatasetsOrThrow(name).getId() == id) {
+                return;
+            }
+            throw Rejections.conflict("Dataset " + name + " already exists");
+        }
+        DatasetSpec spec = create.getSpec().toBuilder().setName(name).build();
+        checkSpec(spec);
+        checkNewId(state, id);
+        List<Long> zeros = Collections.nCopies(spec.getPartitions(), 0L);
+        Dataset.Builder dataset = Dataset.newBuilder()
+                .setId(id)
+                .setSpec(spec)
+                .addAllTrim(zeros)
+                .addVersions(Version.newBuilder()
+                        .addAllCut(zeros)
+                        .addAllMinPosition(zeros)
+                        .setActivatedOffset(offset));
+        if (create.hasSchema()) {
+            addSchema(dataset, create.getSchema(), 0);
+        }
+        state.putDatasets(name, dataset.build());
+    }
+
+    private static void checkSpec(DatasetSpec spec) {
+        if (!NAME.matcher(spec.getName()).matches()) {
+            throw Rejections.invalid(
+                    "'" + spec.getName() + "' can't name a dataset. A name has up to 128 ASCII letters,"
+                            + " digits, '_', '.' and '-', and starts with a letter or a digit");
+        }
+        if (spec.getPartitions() < 1) {
+            throw Rejections.invalid("A dataset needs at least one partition");
+        }
+        Limits.check("The number of partitions", spec.getPartitions(), Limits.PARTITIONS);
+        List<String> columns = spec.getKeyColumnsList();
+        if (columns.stream().anyMatch(String::isBlank) || new HashSet<>(columns).size() < columns.size()) {
+            throw Rejections.invalid("Key columns need distinct names, but they are " + columns);
+        }
+        if (spec.getRewindMs() < 0 || spec.getTtlMs() < 0) {
+            throw Rejections.invalid("Neither the rewind nor the time to live can be negative");
+        }
+    }
+
+    static void delete(ClusterState.Builder state, Command command) {
+        if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
+            retire(
+                    state,
+                    States.requireDataset(state, command.getDataset(), command.getDatasetId())
+                            .getId());
+            state.removeDatasets(command.getDataset());
+        }
+    }
+
+    static void addSchema(Dataset.Builder dataset, String schema, int schemasChecked) {
+        String name = dataset.getSpec().getName();
+        if (dataset.getSpec().getKeyColumnsCount() == 0) {
+            throw Rejections.invalid("Dataset " + name + " holds opaque bytes, and takes no schema");
+        }
+        if (dataset.getSchemasList().contains(schema)) {
+            return;
+        }
+        if (schemasChecked != dataset.getSchemasCount()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "Dataset " + name + " got another schema just now; try again");
+        }
+        dataset.addSchemas(schema);
+    }
+
+    static void setQuota(Dataset.Builder dataset, Quota quota) {
+        if (quota.getKeysPerSecond() < 0 || quota.getBytesPerSecond() < 0) {
+            throw Rejections.invalid("A quota can't be negative");
+        }
+        dataset.setQuota(quota);
+    }
+
+    static void place(ClusterState.Builder state, String region, Place place) {
+        Dataset dataset = States.requireDataset(state, place.getDataset(), place.getDatasetId());
+        int partitions = dataset.getSpec().getPartitions();
+        if (place.getPartitionsMap().keySet().stream()
+                .anyMatch(partition -> partition < 0 || partition >= partitions)) {
+            throw Rejections.invalid("Dataset " + place.getDataset() + " has only " + partitions + " partitions");
+        }
+        RegionPlacement.Builder placed = RegionPlacement.newBuilder();
+        for (int partition = 0; partition < partitions; partition++) {
+            placed.addPartitions(place.getPartitionsOrDefault(partition, States.placement(dataset, region, partition)));
+        }
+        state.putDatasets(
+                place.getDataset(),
+                dataset.toBuilder().putPlacements(region, placed.build()).build());
+    }
+
+    /** Settles the race between a record that names a new topic, and a controller that takes it for abandoned. */
+    static void retireUnused(ClusterState.Builder state, long id) {
+        if (inUse(state, id)) {
+            throw Rejections.conflict("The id is in use");
+        }
+        retire(state, id);
+    }
+
+    static void checkNewId(ClusterState.Builder state, long id) {
+        if (id == 0) {
+            throw Rejections.invalid("A new dataset or push needs a random id other than 0");
+        }
+        if (state.getRetiredIdsList().contains(id) || inUse(state, id)) {
+            throw Rejections.conflict("The id of the new dataset or push has been used before; start again");
+        }
+    }
+
+    private static boolean inUse(ClusterState.Builder state, long id) {
+        return state.getDatasetsMap().values().stream()
+                .anyMatch(dataset ->
+                        dataset.getId() == id || States.push(dataset, id).isPresent());
+    }
+
+    private static void retire(ClusterState.Builder state, long id) {
+        List<Long> ids = new ArrayList<>(state.getRetiredIdsList());
+        if (!ids.contains(id)) {
+            ids.add(id);
+            state.clearRetiredIds()
+                    .addAllRetiredIds(ids.subList(Math.max(0, ids.size() - RETIRED_IDS_KEPT), ids.size()));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tarn.protocol.control;
+
+import com.google.common.collect.Iterables;
+import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.Version;
+import java.time.Instant;
+import java.util.List;
+
+/** The fold's rules for a push: WRITING, then SEALED, then ACTIVATED; or ABORTED from either of the first two. */
+final class PushRules {
+    /** Below this many keys, a large ratio between two versions says little. */
+    private static final long FEW_KEYS = 100;
+
+    private PushRules() {}
+
+    static void begin(ClusterState.Builder state, Dataset.Builder dataset, long offset, BeginPush begin) {
+        if (States.push(dataset, begin.getPushId()).isPresent()) {
+            touch(dataset, offset, begin.getPushId());
+            return;
+        }
+        DatasetRules.checkNewId(state, begin.getPushId());
+        long asOfMs = asOfMs(dataset, begin);
+        if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
+            throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
+        }
+        // Data that is no older than the current version's reflects all that lies below that version's cut.
+        List<Long> cut = VersionRules.highest(
+                begin.getCutList(), States.currentVersion(dataset).getCutList());
+        dataset.addPushes(Push.newBuilder()
+                .setId(begin.getPushId())
+                .setStage(Push.Stage.WRITING)
+                .addAllCut(cut)
+                .setAsOfMs(asOfMs)
+                .setTouchedOffset(offset));
+    }
+
+    private static long asOfMs(Dataset.Builder dataset, BeginPush begin) {
+        Version current = States.currentVersion(dataset);
+        if (begin.hasNow()) {
+            // Controllers' clocks differ, and "now" is never too old.
+            return Math.max(begin.getResolvedAsOfMs(), current.getAsOfMs());
+        }
+        if (!begin.hasTimeMs() && !dataset.getSpec().hasRewindMs()) {
+            if (dataset.getStreamed()) {
+                throw Rejections.invalid(
+                        "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push"
+                                + " must say how recent its data is. Give --as-of a time, an age such as 3h, or now");
+            }
+            // The cut was read before this record, and so before any write: it can't hide one.
+            return current.getAsOfMs();
+        }
+        if (begin.getResolvedAsOfMs() < current.getAsOfMs()) {
+            throw Rejections.conflict("The push is as of " + Instant.ofEpochMilli(begin.getResolvedAsOfMs())
+                    + ", which is before version " + current.getNumber() + " ("
+                    + Instant.ofEpochMilli(current.getAsOfMs())
+                    + "). Give a later --as-of; only a rollback brings older data back");
+        }
+        return begin.getResolvedAsOfMs();
+    }
+
+    static void touch(Dataset.Builder dataset, long offset, long pushId) {
+        Push push = notAborted(dataset, pushId);
+        if (push.getStage() == Push.Stage.WRITING) {
+            replace(dataset, push.toBuilder().setTouchedOffset(offset));
+        }
+    }
+
+    static void seal(Dataset.Builder dataset, SealPush seal) {
+        Push push = notAborted(dataset, seal.getPushId());
+        if (push.getStage() != Push.Stage.WRITING) {
+            if (push.hasManifest() && !push.getManifest().equals(seal.getManifest())) {
+                throw Rejections.conflict("The push is already sealed with another manifest");
+            }
+            return;
+        }
+        if (seal.getManifest().getPartitionsCount() != dataset.getSpec().getPartitions()) {
+            throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
+        }
+        if (!seal.getConfirmed()) {
+            checkKeyCount(dataset, States.keys(seal.getManifest()));
+        }
+        replace(
+                dataset,
+                push.toBuilder()
+                        .setStage(Push.Stage.SEALED)
+                        .setManifest(seal.getManifest())
+                        .setHeld(seal.getHold()));
+    }
+
+    private static void checkKeyCount(Dataset.Builder dataset, long keys) {
+        if (keys == 0) {
+            throw Rejections.conflict("The push is empty. If that is intended, confirm it");
+        }
+        Version current = States.currentVersion(dataset);
+        long before = States.push(dataset, current.getPushId())
+                .map(push -> States.keys(push.getManifest()))
+                .orElse(0L);
+        boolean farOff = 2 * keys < before || keys > 4 * before;
+        if (before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
+            throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
+                    + before + ". If that is intended, confirm it");
+        }
+    }
+
+    static void release(Dataset.Builder dataset, long pushId) {
+        Push push = notAborted(dataset, pushId);
+        if (push.getStage() == Push.Stage.WRITING) {
+            throw Rejections.conflict("The push is still being written");
+        }
+        replace(dataset, push.toBuilder().setHeld(false));
+    }
+
+    static void abort(Dataset.Builder dataset, AbortPush abort) {
+        Push push = require(dataset, abort.getPushId());
+        if (push.getStage() == Push.Stage.ACTIVATED) {
+            throw Rejections.conflict("The push is already version " + push.getVersion() + "; roll back to undo it");
+        }
+        if (States.running(push)) {
+            replace(dataset, push.toBuilder().setStage(Push.Stage.ABORTED).setFailure(abort.getFailure()));
+            VersionRules.dropUnneeded(dataset);
+        }
+    }
+
+    static Push notAborted(Dataset.Builder dataset, long pushId) {
+        Push push = require(dataset, pushId);
+        if (push.getStage() == Push.Stage.ABORTED) {
+            throw Rejections.conflict(
+                    "The push was aborted: " + push.getFailure().getMessage());
+        }
+        return push;
+    }
+
+    static void replace(Dataset.Builder dataset, Push.Builder push) {
+        dataset.setPushes(Iterables.indexOf(dataset.getPushesList(), other -> other.getId() == push.getId()), push);
+    }
+
+    private static Push require(Dataset.Builder dataset, long pushId) {
+        return States.push(dataset, pushId)
+                .orElseThrow(() -> Rejections.notFound(
+                        "Dataset " + dataset.getSpec().getName() + " has no push " + Long.toHexString(pushId)));
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClaimRegion;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.SetDrained;
+import dev.tarn.proto.UpdateServers;
+import java.util.TreeSet;
+
+/** The fold's rules for controllers, regions and servers. */
+final class RegionRules {
+    private RegionRules() {}
+
+    static void claim(ClusterState.Builder state, ClaimRegion claim) {
+        Region region = state.getRegionsOrDefault(claim.getRegion(), Region.getDefaultInstance());
+        if (claim.getTerm() != region.getTerm() + 1) {
+            throw Rejections.conflict(region.getController() + " has claimed region " + claim.getRegion() + " first");
+        }
+        for (String name : claim.getClusterRegionsList()) {
+            state.putRegions(name, state.getRegionsOrDefault(name, Region.getDefaultInstance()));
+        }
+        state.putRegions(
+                claim.getRegion(),
+                region.toBuilder()
+                        .setController(claim.getController())
+                        .setControllerAddress(claim.getControllerAddress())
+                        .setTerm(claim.getTerm())
+                        .setLastHeartbeat(state.getHeartbeats())
+                        // The region may have lost its disks since it last said what was ready.
+                        .setProgress(region.getProgress().toBuilder().clearReadyPushes())
+                        .build());
+    }
+
+    static void checkTerm(ClusterState.Builder state, String region, long term) {
+        if (term == 0 || region(state, region).getTerm() != term) {
+            throw Rejections.conflict("Term " + term + " of region " + region + " is over");
+        }
+    }
+
+    static void heartbeat(ClusterState.Builder state, String name, RegionProgress progress) {
+        long count = state.getHeartbeats() + 1;
+        state.setHeartbeats(count);
+        state.putRegions(
+                name,
+                region(state, name).toBuilder()
+                        .setLastHeartbeat(count)
+                        .setProgress(progress)
+                        .build());
+    }
+
+    static void progress(ClusterState.Builder state, String name, RegionProgress progress) {
+        state.putRegions(
+                name, region(state, name).toBuilder().setProgress(progress).build());
+    }
+
+    static void updateServers(ClusterState.Builder state, String region, UpdateServers update) {
+        for (Server server : update.getServersList()) {
+            // Only a user's command drains or restores a server.
+            boolean drained = state.getServersOrDefault(server.getName(), Server.getDefaultInstance())
+                    .getDrained();
+            state.putServers(
+                    server.getName(),
+                    server.toBuilder().setRegion(region).setDrained(drained).build());
+        }
+    }
+
+    static void drainRegion(ClusterState.Builder state, SetDrained drain) {
+        Region region = region(state, drain.getName());
+        boolean last = States.healthyRegions(state).stream().allMatch(drain.getName()::equals);
+        if (drain.getDrained() && !region.getDrained() && last) {
+            throw Rejections.conflict("Region " + drain.getName() + " can't be drained: no other region is healthy");
+        }
+        state.putRegions(
+                drain.getName(),
+                region.toBuilder().setDrained(drain.getDrained()).build());
+    }
+
+    static void drainServer(ClusterState.Builder state, SetDrained drain) {
+        if (!state.containsServers(drain.getName())) {
+            throw Rejections.notFound("There is no server named " + drain.getName());
+        }
+        Server server = state.getServersOrThrow(drain.getName());
+        state.putServers(
+                drain.getName(),
+                server.toBuilder().setDrained(drain.getDrained()).build());
+    }
+
+    static void removeServer(ClusterState.Builder state, String name) {
+        if (state.getServersOrDefault(name, Server.getDefaultInstance()).getUp()) {
+            throw Rejections.conflict("Server " + name + " is running. Drain it and stop it, then remove it");
+        }
+        state.removeServers(name);
+    }
+
+    private static Region region(ClusterState.Builder state, String name) {
+        if (!state.containsRegions(name)) {
+            throw Rejections.notFound("There is no region named " + name + "; the regions are "
+                    + new TreeSet<>(state.getRegionsMap().keySet()));
+        }
+        return state.getRegionsOrThrow(name);
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ClusterStateOrBuilder;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.Version;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Questions about a control state. */
+public final class States {
+    /** How often a region's active controller appends a heartbeat. */
+    public static final long HEARTBEAT_MS = 500;
+
+    /** How often a pusher touches its push until it is sealed. */
+    public static final long TOUCH_PUSH_MS = 5_000;
+
+    /** How often a server reports to its region's active controller, besides reporting each change at once. */
+    public static final long REPORT_MS = 500;
+
+    /** A region is gone once each other region has sent this many heartbeats without one of its own. */
+    private static final int MISSED_HEARTBEATS = 10;
+
+    private States() {}
+
+    /** Whether the region's heartbeats reach the control log. */
+    public static boolean alive(ClusterStateOrBuilder state, String region) {
+        Region known = state.getRegionsOrDefault(region, Region.getDefaultInstance());
+        long allowed = (long) MISSED_HEARTBEATS * Math.max(1, state.getRegionsCount() - 1);
+        return known.getTerm() > 0 && state.getHeartbeats() - known.getLastHeartbeat() <= allowed;
+    }
+
+    /** Whether the region is alive, is not drained, and has most of its servers. */
+    public static boolean healthy(ClusterStateOrBuilder state, String region) {
+        Region known = state.getRegionsOrDefault(region, Region.getDefaultInstance());
+        return alive(state, region)
+                && !known.getDrained()
+                && !known.getProgress().getImpaired();
+    }
+
+    /** Sorted by name. */
+    public static List<String> healthyRegions(ClusterStateOrBuilder state) {
+        return state.getRegionsMap().keySet().stream()
+                .filter(region -> healthy(state, region))
+                .sorted()
+                .toList();
+    }
+
+    /** Whether a push is ready in all healthy regions, and in at least two if the cluster has two. */
+    public static boolean readyToActivate(ClusterStateOrBuilder state, long pushId) {
+        List<String> ready = state.getRegionsMap().keySet().stream()
+                .filter(region -> alive(state, region))
+                .filter(region -> state.getRegionsOrThrow(region)
+                        .getProgress()
+                        .getReadyPushesList()
+                        .contains(pushId))
+                .toList();
+        return ready.size() >= Math.min(2, state.getRegionsCount()) && ready.containsAll(healthyRegions(state));
+    }
+
+    /**
+     * Whether the live servers of every healthy region have folded the control log up to {@code nextOffset}, and
+     * serve all of the dataset. Pass a command's offset, or a version's {@code activated_offset + 1}.
+     */
+    public static boolean served(ClusterState state, long datasetId, long nextOffset) {
+        List<String> regions = healthyRegions(state);
+        return !regions.isEmpty()
+                && regions.stream()
+                        .map(region -> state.getRegionsOrThrow(region).getProgress())
+                        .allMatch(progress -> progress.getAppliedOffset() >= nextOffset
+                                && !progress.getBehindDatasetsList().contains(datasetId));
+    }
+
+    /** A region's servers, sorted by name. */
+    public static List<Server> servers(ClusterState state, String region) {
+        return state.getServersMap().values().stream()
+                .filter(server -> server.getRegion().equals(region))
+                .sorted(Comparator.comparing(Server::getName))
+                .toList();
+    }
+
+    public static Optional<Dataset> dataset(ClusterStateOrBuilder state, String name) {
+        return Optional.ofNullable(state.getDatasetsMap().get(name));
+    }
+
+    public static Optional<Dataset> dataset(ClusterStateOrBuilder state, long id) {
+        return state.getDatasetsMap().values().stream()
+                .filter(dataset -> dataset.getId() == id)
+                .findFirst();
+    }
+
+    /** The dataset of that name, or NOT_FOUND. An id other than 0 must match as well. */
+    public static Dataset requireDataset(ClusterStateOrBuilder state, String name, long id) {
+        Dataset dataset =
+                dataset(state, name).orElseThrow(() -> Rejections.notFound("There is no dataset named " + name));
+        if (id != 0 && id != dataset.getId()) {
+            throw Rejections.notFound("Dataset " + name + " was deleted, and a new one has its name");
+        }
+        return dataset;
+    }
+
+    public static Version currentVersion(DatasetOrBuilder dataset) {
+        return dataset.getVersions(dataset.getVersionsCount() - 1);
+    }
+
+    /** The kept version of that number. */
+    public static Optional<Version> version(DatasetOrBuilder dataset, long number) {
+        return dataset.getVersionsList().stream()
+                .filter(version -> version.getNumber() == number)
+                .findFirst();
+    }
+
+    public static Optional<Push> push(DatasetOrBuilder dataset, long id) {
+        return dataset.getPushesList().stream()
+                .filter(push -> push.getId() == id)
+                .findFirst();
+    }
+
+    /** Whether the push may yet become a version. */
+    public static boolean running(Push push) {
+        return push.getStage() == Push.Stage.WRITING || push.getStage() == Push.Stage.SEALED;
+    }
+
+    /** The pushes whose bases replicas hold: those that run, and those of kept versions. Oldest first. */
+    public static List<Push> neededPushes(DatasetOrBuilder dataset) {
+        return dataset.getPushesList().stream()
+                .filter(push -> running(push)
+                        || dataset.getVersionsList().stream().anyMatch(version -> version.getPushId() == push.getId()))
+                .toList();
+    }
+
+    public static long keys(Manifest manifest) {
+        return manifest.getPartitionsList().stream()
+                .mapToLong(PartitionManifest::getKeys)
+                .sum();
+    }
+
+    public static long bytes(Manifest manifest) {
+        return manifest.getPartitionsList().stream()
+                .mapToLong(PartitionManifest::getBytes)
+                .sum();
+    }
+
+    /** Empty until the region's controller has placed the dataset. */
+    public static Placement placement(Dataset dataset, String region, int partition) {
+        RegionPlacement placed = dataset.getPlacementsOrDefault(region, RegionPlacement.getDefaultInstance());
+        return partition < placed.getPartitionsCount()
+                ? placed.getPartitions(partition)
+                : Placement.getDefaultInstance();
+    }
+}
