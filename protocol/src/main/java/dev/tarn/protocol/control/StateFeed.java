@@ -1,0 +1,221 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.OffsetRecord;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StateUpdate;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the control state, which it hands on to those who poll it: as records while it still has them,
+ * and otherwise as a snapshot.
+ *
+ * <p>The methods that change it run on the loop, as do its listeners. Any thread may call the others.
+ */
+public final class StateFeed {
+    private static final Logger LOG = LoggerFactory.getLogger(StateFeed.class);
+    private static final int TAIL_RECORDS = 1024;
+    private static final int TAIL_BYTES = 4 << 20;
+    private static final int LONGEST_WAIT_MS = 10_000;
+
+    private final Loop loop;
+    private final Freshness freshness = new Freshness();
+    private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+    private final Deque<OffsetRecord> tail = new ArrayDeque<>();
+    private volatile ClusterState state;
+    private long tailStart;
+    private long tailBytes;
+    private long notableOffset;
+    private boolean publishing;
+    private boolean listenersBehind;
+
+    /** A poll or an {@link #await} that ends when its condition holds, or its time is up. */
+    private static final class Waiter {
+        final Predicate<ClusterState> condition;
+        final CompletableFuture<ClusterState> result;
+        Loop.Timer timer = () -> {};
+
+        Waiter(Predicate<ClusterState> condition, CompletableFuture<ClusterState> result) {
+            this.condition = condition;
+            this.result = result;
+        }
+    }
+
+    /** Starts from {@link ControlFold#EMPTY}, or from a state that was saved earlier. */
+    public StateFeed(Loop loop, ClusterState initial) {
+        ControlFold.checkFormat(initial.getFormat());
+        this.loop = loop;
+        this.state = initial;
+        this.tailStart = initial.getNextOffset();
+        this.notableOffset = initial.getNextOffset();
+    }
+
+    public ClusterState state() {
+        return state;
+    }
+
+    /** Read it before the state that it is to describe. */
+    public Freshness freshness() {
+        return freshness;
+    }
+
+    /** The listener hears of each new state, except those that differ only by plain heartbeats. */
+    public void addListener(Consumer<ClusterState> listener) {
+        listeners.add(listener);
+    }
+
+    /** Completes on the loop once a state meets the condition. Fails with UNAVAILABLE if none does in time. */
+    public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
+        Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+        loop.execute(() -> hold(
+                waiter,
+                timeoutMs,
+                () -> waiter.result.completeExceptionally(new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The cluster didn't reach the expected state within " + timeoutMs + " ms"))));
+        return waiter.result;
+    }
+
+    /** Answers once the caller lacks something of note, or its wait is over. */
+    public CompletableFuture<Reply> answer(SyncState sync) {
+        long arrivedMs = loop.nowMs();
+        long from = sync.getNextOffset();
+        Waiter waiter = new Waiter(unused -> notableOffset > from, new CompletableFuture<>());
+        CompletableFuture<Reply> reply = waiter.result.thenApply(unused -> reply(from, arrivedMs));
+        loop.execute(
+                () -> hold(waiter, Math.min(sync.getWaitMs(), LONGEST_WAIT_MS), () -> waiter.result.complete(state)));
+        return reply;
+    }
+
+    /** Folds in the next record. */
+    public ControlFold.Outcome append(long offset, ControlRecord record) {
+        ControlFold.Outcome outcome = ControlFold.apply(state, offset, record);
+        if (offset >= state.getNextOffset()) {
+            state = outcome.state();
+            remember(
+                    offset,
+                    record.hasSnapshot() ? record.toBuilder().clearSnapshot().build() : record);
+            if (outcome.notable()) {
+                notableOffset = offset + 1;
+            }
+            publishSoon(outcome.notable());
+        }
+        return outcome;
+    }
+
+    /** Jumps to a snapshot, unless that would go backward. */
+    public void reset(ClusterState snapshot) {
+        ControlFold.checkFormat(snapshot.getFormat());
+        if (snapshot.getNextOffset() > state.getNextOffset()) {
+            state = snapshot;
+            tail.clear();
+            tailBytes = 0;
+            tailStart = snapshot.getNextOffset();
+            notableOffset = snapshot.getNextOffset();
+            publishSoon(true);
+        }
+    }
+
+    private void remember(long offset, ControlRecord record) {
+        tail.addLast(
+                OffsetRecord.newBuilder().setOffset(offset).setRecord(record).build());
+        tailBytes += tail.getLast().getSerializedSize();
+        while (tail.size() > TAIL_RECORDS || tailBytes > TAIL_BYTES) {
+            OffsetRecord oldest = tail.removeFirst();
+            tailBytes -= oldest.getSerializedSize();
+            tailStart = oldest.getOffset() + 1;
+        }
+    }
+
+    /** Waits for the end of the loop's turn, so that a run of records wakes everyone once. */
+    private void publishSoon(boolean notable) {
+        listenersBehind |= notable;
+        if (!publishing) {
+            publishing = true;
+            loop.execute(this::publish);
+        }
+    }
+
+    private void publish() {
+        publishing = false;
+        if (listenersBehind) {
+            listenersBehind = false;
+            listeners.forEach(this::tell);
+        }
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (settle(waiter)) {
+                waiters.remove(waiter);
+                waiter.timer.cancel();
+            }
+        }
+    }
+
+    private void tell(Consumer<ClusterState> listener) {
+        try {
+            listener.accept(state);
+        } catch (RuntimeException e) {
+            LOG.error("A listener failed on the control state at offset {}", state.getNextOffset(), e);
+        }
+    }
+
+    private void hold(Waiter waiter, long timeoutMs, Runnable onTimeout) {
+        if (!settle(waiter)) {
+            waiters.add(waiter);
+            waiter.timer = loop.schedule(Math.max(0, timeoutMs), () -> {
+                waiters.remove(waiter);
+                onTimeout.run();
+            });
+        }
+    }
+
+    private boolean settle(Waiter waiter) {
+        try {
+            if (!waiter.result.isDone() && waiter.condition.test(state)) {
+                waiter.result.complete(state);
+            }
+        } catch (RuntimeException e) {
+            waiter.result.completeExceptionally(e);
+        }
+        return waiter.result.isDone();
+    }
+
+    private Reply reply(long from, long arrivedMs) {
+        StateUpdate.Builder update = StateUpdate.newBuilder();
+        if (freshness.known()) {
+            update.setFreshMs(freshness.relativeTo(arrivedMs));
+        }
+        if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
+            update.setSnapshot(state);
+        } else {
+            Deque<OffsetRecord> missing = new ArrayDeque<>();
+            Iterator<OffsetRecord> newestFirst = tail.descendingIterator();
+            while (newestFirst.hasNext()) {
+                OffsetRecord record = newestFirst.next();
+                if (record.getOffset() < from) {
+                    break;
+                }
+                missing.addFirst(record);
+            }
+            update.addAllRecords(missing);
+        }
+        return Reply.newBuilder().setStateUpdate(update).build();
+    }
+}

@@ -1,0 +1,204 @@
+package dev.tarn.protocol.control;
+
+import com.google.common.collect.Iterables;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StateUpdate;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the control state by long-polling other nodes. The copy never goes backward.
+ *
+ * <p>It stays with one source until that fails or has gone stale, then takes the next, and now and then checks whether
+ * a source that it prefers is back. Any thread may call.
+ */
+public final class StateFollower implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StateFollower.class);
+    private static final int WAIT_MS = 500;
+    private static final long TIMEOUT_MS = 1_500;
+    private static final long LONGEST_TIMEOUT_MS = 6_000;
+    private static final long STALE_MS = 2_500;
+    private static final long RETRY_MS = 200;
+    private static final long PROBE_MS = 5_000;
+
+    private final Loop loop;
+    private final Transport transport;
+    private final Supplier<List<String>> sources;
+    private final StateFeed feed;
+    private volatile boolean closed;
+    private volatile @Nullable TarnException lastFailure;
+    private @Nullable String source;
+    private int failuresInARow;
+    private long timeoutMs = TIMEOUT_MS;
+    private long lastProbeMs;
+    private int probes;
+
+    /**
+     * Follows from {@link #start} on.
+     *
+     * @param sources the addresses of controllers or servers, the preferred first; asked on the loop
+     * @param initial {@link ControlFold#EMPTY}, or a state that was saved earlier
+     */
+    public StateFollower(Loop loop, Transport transport, Supplier<List<String>> sources, ClusterState initial) {
+        this.loop = loop;
+        this.transport = transport;
+        this.sources = sources;
+        this.feed = new StateFeed(loop, initial);
+        this.lastProbeMs = loop.nowMs();
+    }
+
+    public void start() {
+        loop.execute(this::poll);
+    }
+
+    /** Its next_offset is 0 until a source has answered. */
+    public ClusterState state() {
+        return feed.state();
+    }
+
+    /** See {@link StateFeed#freshness}. */
+    public Freshness freshness() {
+        return feed.freshness();
+    }
+
+    /** See {@link StateFeed#addListener}. */
+    public void addListener(Consumer<ClusterState> listener) {
+        feed.addListener(listener);
+    }
+
+    /** See {@link StateFeed#await}. */
+    public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
+        return feed.await(condition, timeoutMs);
+    }
+
+    /** Serves another node's poll from this copy. */
+    public CompletableFuture<Reply> answer(SyncState sync) {
+        return feed.answer(sync);
+    }
+
+    /** Why the latest poll failed, if it did. */
+    public Optional<TarnException> lastFailure() {
+        return Optional.ofNullable(lastFailure);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void poll() {
+        if (closed) {
+            return;
+        }
+        if (source == null) {
+            source = Iterables.getFirst(sources.get(), null);
+        }
+        String asked = source;
+        if (asked == null) {
+            loop.schedule(RETRY_MS, this::poll);
+            return;
+        }
+        sync(asked, WAIT_MS).whenComplete((fresh, failure) -> {
+            if (failure != null) {
+                failed(asked, TarnException.from(failure));
+            } else {
+                answered(asked, fresh);
+            }
+        });
+    }
+
+    private void answered(String asked, boolean fresh) {
+        lastFailure = null;
+        failuresInARow = 0;
+        timeoutMs = TIMEOUT_MS;
+        if (!fresh) {
+            moveOn(asked);
+        } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
+            probePreferred(asked);
+        }
+        loop.execute(this::poll);
+    }
+
+    private void failed(String asked, TarnException failure) {
+        if (failure.code() != ErrorCode.UNAVAILABLE && lastFailure == null && !closed) {
+            LOG.warn("Can't follow the control state from {}: {}", asked, failure.getMessage());
+        }
+        lastFailure = failure;
+        boolean allFailed = ++failuresInARow % Math.max(1, moveOn(asked)) == 0;
+        if (allFailed) {
+            // A large snapshot on a slow link may need more time.
+            timeoutMs = Math.min(2 * timeoutMs, LONGEST_TIMEOUT_MS);
+        }
+        loop.schedule(allFailed ? RETRY_MS : 0, this::poll);
+    }
+
+    /** Takes the source after that one, and returns how many there are. */
+    private int moveOn(String from) {
+        List<String> all = sources.get().stream().distinct().toList();
+        source = all.isEmpty() ? null : all.get((all.indexOf(from) + 1) % all.size());
+        return all.size();
+    }
+
+    /** Asks beside the running poll, so that a source that is still silent costs no freshness. */
+    private void probePreferred(String current) {
+        lastProbeMs = loop.nowMs();
+        List<String> all = sources.get();
+        int rank = all.contains(current) ? all.indexOf(current) : all.size();
+        if (rank > 0) {
+            String preferred = all.get(Math.floorMod(probes++, rank));
+            sync(preferred, 0).thenAccept(fresh -> {
+                if (fresh) {
+                    source = preferred;
+                    probes = 0;
+                }
+            });
+        }
+    }
+
+    /** Applies a source's answer, and completes on the loop with whether the source is fresh. */
+    private CompletableFuture<Boolean> sync(String address, int waitMs) {
+        long sentMs = loop.nowMs();
+        Call call = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder()
+                        .setNextOffset(state().getNextOffset())
+                        .setWaitMs(waitMs))
+                .build();
+        return transport
+                .call(address, call, timeoutMs)
+                .handleAsync(
+                        (reply, failure) -> {
+                            if (failure != null) {
+                                throw TarnException.from(failure);
+                            }
+                            return apply(reply.getStateUpdate(), sentMs);
+                        },
+                        loop);
+    }
+
+    private boolean apply(StateUpdate update, long sentMs) {
+        if (update.hasSnapshot()) {
+            feed.reset(update.getSnapshot());
+        }
+        update.getRecordsList().forEach(record -> feed.append(record.getOffset(), record.getRecord()));
+        if (!update.hasFreshMs()) {
+            return false;
+        }
+        freshness().advanceFromReply(sentMs, update.getFreshMs());
+        return update.getFreshMs() > -STALE_MS;
+    }
+}
