@@ -10,6 +10,10 @@
   <artifactId>tarn-local</artifactId>
   <description>Runs a cluster as processes on one machine</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>

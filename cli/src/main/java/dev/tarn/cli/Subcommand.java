@@ -1,0 +1,112 @@
+package dev.tarn.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What every command needs: the cluster, the caller's region, and a way to print. To fail, throw a TarnException. */
+abstract class Subcommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    private @Nullable ClusterConfig cluster;
+    private int exitCode = ExitCode.OK;
+
+    abstract void run() throws Exception;
+
+    @Override
+    public final Integer call() throws Exception {
+        run();
+        return exitCode;
+    }
+
+    final ClusterConfig cluster() {
+        if (cluster == null) {
+            cluster = ClusterFile.read(clusterFile());
+        }
+        return cluster;
+    }
+
+    final Path clusterFile() {
+        return namedClusterFile().orElseGet(Subcommand::localClusterFile);
+    }
+
+    /** The file that --cluster or TARN_CLUSTER names. */
+    final Optional<Path> namedClusterFile() {
+        return Optional.ofNullable(options().clusterFile)
+                .or(() -> Optional.ofNullable(Strings.emptyToNull(System.getenv("TARN_CLUSTER")))
+                        .map(Path::of));
+    }
+
+    final String region() {
+        String region = options().region;
+        if (region == null) {
+            return cluster().regions().getFirst();
+        }
+        if (!cluster().regions().contains(region)) {
+            throw wrongUsage("The cluster has no region named " + region + "; its regions are "
+                    + String.join(", ", cluster().regions()));
+        }
+        return region;
+    }
+
+    final boolean json() {
+        return options().json;
+    }
+
+    /** The command's result: the document with --json, else the text. Call it once. */
+    final void print(JsonNode document, Object text) {
+        spec.commandLine().getOut().println(json() ? document : text);
+    }
+
+    /** Progress and remarks, on standard error. */
+    final void note(String message) {
+        spec.commandLine().getErr().println(message);
+    }
+
+    /** Exits with 1 once the command returns: for a failure that the printed result already describes. */
+    final void markFailed() {
+        exitCode = ExitCode.SOFTWARE;
+    }
+
+    /** Throw it to exit with 2. */
+    final ParameterException wrongUsage(String message) {
+        return new ParameterException(spec.commandLine(), message);
+    }
+
+    /** Builds a value from the command's arguments, and treats a refusal as wrong usage. */
+    final <T> T checkUsage(Supplier<T> build) {
+        try {
+            return build.get();
+        } catch (TarnException e) {
+            throw wrongUsage(e.getMessage());
+        }
+    }
+
+    private Tarn options() {
+        return (Tarn) spec.root().userObject();
+    }
+
+    private static Path localClusterFile() {
+        if (!LocalCluster.existsIn(LocalCluster.defaultDir())) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    "There is no cluster to use. Start one with `tarn local up`, "
+                            + "or name its file with --cluster or TARN_CLUSTER");
+        }
+        return LocalCluster.defaultDir().resolve(LocalCluster.FILE_NAME);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tarn.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line, and the options that every command takes. */
+@Command(
+        name = "tarn",
+        description = "A serving store for machine-generated data.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            TestCommand.class,
+            LocalCommand.class,
+            HelpCommand.class
+        })
+public final class Tarn {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "The cluster file. Default: TARN_CLUSTER, else the local cluster's.")
+    @Nullable
+    Path clusterFile;
+
+    @Option(
+            names = "--region",
+            paramLabel = "REGION",
+            scope = ScopeType.INHERIT,
+            description = "The caller's region. Default: the first in the cluster file.")
+    @Nullable
+    String region;
+
+    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON document.")
+    boolean json;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        Tarn tarn = new Tarn();
+        Failures failures = new Failures(tarn);
+        CommandLine commandLine = new CommandLine(tarn)
+                // A key may start with '@'.
+                .setExpandAtFiles(false)
+                .setUsageHelpAutoWidth(true)
+                .setParameterExceptionHandler(failures)
+                .setExecutionExceptionHandler(failures);
+        commandLine.setOut(Output.utf8(System.out));
+        return commandLine;
+    }
+}

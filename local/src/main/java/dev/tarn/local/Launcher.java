@@ -1,0 +1,49 @@
+package dev.tarn.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Starts nodes through the {@code tarn} script, which chooses their JVM flags.
+ *
+ * @param tied whether the nodes exit when this process does
+ */
+record Launcher(int nodeCount, boolean tied) {
+    private static final int CROWDED_NODES_PER_CORE = 3;
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    Process launch(List<String> arguments, NodeOptions options, Path logFile) throws IOException {
+        List<String> command = new ArrayList<>();
+        // Out of the terminal's reach, so that neither Ctrl-C nor a hang-up stops the node.
+        command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        command.addAll(options.wrapper());
+        command.add(Installation.launcher().toString());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(logFile.toFile().getParentFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile.toFile()));
+        setEnvironment(builder.environment(), options);
+        return builder.start();
+    }
+
+    private void setEnvironment(Map<String, String> environment, NodeOptions options) {
+        environment.merge("TARN_JAVA_OPTS", String.join(" ", options.jvmFlags()), (ours, added) -> ours + " " + added);
+        environment.put("TARN_NODES_HERE", String.valueOf(nodeCount));
+        if (nodeCount > CROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+            environment.putIfAbsent("TARN_CROWDED", "1");
+        }
+        if (tied) {
+            environment.put(
+                    LocalCluster.OWNER_VARIABLE,
+                    String.valueOf(ProcessHandle.current().pid()));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.tarn.local;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The shape of a new local cluster. Each region has a log node, two controllers, a gateway and some servers, named
+ * like {@code east-server-1}.
+ */
+public record Layout(int serversPerRegion, int firstPort) {
+    public static final List<String> REGIONS = List.of("east", "central", "west");
+    public static final int DEFAULT_SERVERS = 4;
+    public static final int DEFAULT_PORT = 7400;
+
+    static final String HOST = "127.0.0.1";
+
+    private static final int CONTROLLERS = 2;
+    private static final int MAX_SERVERS = 64;
+    // Below the ports that the kernel gives to outgoing connections.
+    private static final int SEARCH_FROM = 24_000;
+    private static final int SEARCH_TO = 31_000;
+
+    public Layout {
+        if (serversPerRegion < 1 || serversPerRegion > MAX_SERVERS) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "A local cluster has 1 to " + MAX_SERVERS + " servers in each region");
+        }
+        int highest = 65_536 - portCount(serversPerRegion);
+        if (firstPort < 1 || firstPort > highest) {
+            throw new TarnException(ErrorCode.INVALID, "The first port must be from 1 to " + highest);
+        }
+    }
+
+    /** A layout on ports that are free at the moment. */
+    public static Layout onFreePorts(int serversPerRegion) {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            int first = ThreadLocalRandom.current().nextInt(SEARCH_FROM, SEARCH_TO);
+            if (Ports.firstBusy(HOST, first, portCount(serversPerRegion)).isEmpty()) {
+                return new Layout(serversPerRegion, first);
+            }
+        }
+        throw new TarnException(ErrorCode.UNAVAILABLE, "Found no free ports from " + SEARCH_FROM + " to " + SEARCH_TO);
+    }
+
+    /** A cluster with a new id, whose nodes keep their data under {@code dir/data}. */
+    public ClusterConfig toConfig(Path dir) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (String region : REGIONS) {
+            for (Role role : Role.values()) {
+                for (int number = 1; number <= count(role); number++) {
+                    String name = region + "-" + role + "-" + number;
+                    int port = firstPort + nodes.size() * NodeConfig.PORTS;
+                    String data =
+                            dir.toAbsolutePath().resolve("data").resolve(name).toString();
+                    // A zone each: with fewer, the servers that are alone in theirs would hold every partition.
+                    nodes.add(new NodeConfig(name, role, region, region + "-" + number, HOST, HOST, port, data));
+                }
+            }
+        }
+        return new ClusterConfig(UUID.randomUUID().toString(), List.copyOf(nodes));
+    }
+
+    private int count(Role role) {
+        return switch (role) {
+            case LOG, GATEWAY -> 1;
+            case CONTROLLER -> CONTROLLERS;
+            case SERVER -> serversPerRegion;
+        };
+    }
+
+    private static int portCount(int serversPerRegion) {
+        return REGIONS.size() * (serversPerRegion + CONTROLLERS + 2) * NodeConfig.PORTS;
+    }
+}

@@ -1,0 +1,229 @@
+package dev.tarn.local;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.net.InetAddresses;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * A cluster of real processes on this machine. Its folder holds cluster.toml, data/NODE/, logs/NODE.log and
+ * pids/NODE.pid. The nodes outlive this process unless {@link #tieToThisProcess} is called.
+ */
+public final class LocalCluster {
+    public static final String FILE_NAME = "cluster.toml";
+    /** In a node's environment: the pid of a process that it must not outlive. */
+    public static final String OWNER_VARIABLE = "TARN_OWNER_PID";
+
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(4);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Path file;
+    private final ClusterConfig config;
+    private final List<LocalNode> nodes;
+    private volatile boolean tied;
+
+    private LocalCluster(Path file) {
+        this.file = file;
+        this.config = ClusterFile.read(file);
+        this.nodes =
+                config.nodes().stream().map(node -> new LocalNode(node, file)).toList();
+        config.nodes().forEach(this::checkLoopback);
+    }
+
+    public static Path defaultDir() {
+        return Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), ".tarn", "local");
+    }
+
+    public static boolean existsIn(Path dir) {
+        return Files.exists(dir.resolve(FILE_NAME));
+    }
+
+    public static LocalCluster open(Path dir) {
+        if (!existsIn(dir)) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND, "There is no local cluster in " + dir + ". Start one with: tarn local up");
+        }
+        try {
+            return new LocalCluster(dir.toRealPath().resolve(FILE_NAME));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Can't open " + dir, e);
+        }
+    }
+
+    /** Writes the cluster file, and starts nothing. */
+    public static LocalCluster create(Path dir, Layout layout) {
+        return create(dir, layout, UnaryOperator.identity());
+    }
+
+    /** As {@link #create(Path, Layout)}, with a chance to change the nodes before the file is written. */
+    public static LocalCluster create(Path dir, Layout layout, UnaryOperator<ClusterConfig> adjust) {
+        ClusterConfig config = adjust.apply(layout.toConfig(dir));
+        // Checked first, or the file would tie the next attempt to the same ports.
+        config.nodes().forEach(LocalCluster::checkPorts);
+        whileLocked(dir, () -> {
+            if (existsIn(dir)) {
+                throw new TarnException(ErrorCode.CONFLICT, dir + " already holds a cluster");
+            }
+            ClusterFile.write(dir.resolve(FILE_NAME), config);
+        });
+        return open(dir);
+    }
+
+    public Path file() {
+        return file;
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public List<LocalNode> nodes(Predicate<NodeConfig> filter) {
+        return nodes.stream().filter(node -> filter.test(node.config())).toList();
+    }
+
+    public LocalNode node(String name) {
+        return nodes.get(config.nodes().indexOf(config.node(name)));
+    }
+
+    /** Nodes started from now on exit soon after this process does, even if it is killed. */
+    public void tieToThisProcess() {
+        tied = true;
+    }
+
+    /** Starts what is down, and returns when every node is ready. */
+    public void up() {
+        List<LocalNode> unready = start(nodes, READY_TIMEOUT);
+        if (!unready.isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Not ready after " + READY_TIMEOUT.toMinutes() + " minutes: "
+                            + unready.stream().map(LocalNode::name).collect(joining(", "))
+                            + ". The logs are in " + file.resolveSibling("logs"));
+        }
+    }
+
+    /**
+     * Starts those of the nodes that are down, and waits for all to be ready. Throws if one exits meanwhile.
+     *
+     * @return the nodes that run but aren't ready in time, as when the nodes that they need are down
+     */
+    public List<LocalNode> start(List<LocalNode> wanted, Duration wait) {
+        List<LocalNode> launched = launchIfDown(wanted);
+        List<LocalNode> unready = new ArrayList<>(wanted);
+        Poll.until(wait, () -> {
+            launched.forEach(LocalCluster::checkAlive);
+            // A node that was killed a moment ago may have looked alive at first.
+            launched.addAll(launchIfDown(
+                    unready.stream().filter(node -> !launched.contains(node)).toList()));
+            while (!unready.isEmpty() && unready.get(0).isReady()) {
+                unready.remove(0);
+            }
+            return unready.isEmpty();
+        });
+        unready.removeIf(LocalNode::isReady);
+        return unready;
+    }
+
+    /** Stops every node. The log goes last, so that the others can finish what they are saving. */
+    public void down() {
+        stop(nodes(node -> node.role() != Role.LOG));
+        stop(nodes(node -> node.role() == Role.LOG));
+    }
+
+    /** Asks the nodes to stop, paused ones too, and kills those that take too long. */
+    public void stop(List<LocalNode> stopping) {
+        stopping.forEach(LocalNode::askToStop);
+        Poll.until(STOP_TIMEOUT, () -> stopping.stream().noneMatch(LocalNode::isUp));
+        kill(stopping);
+    }
+
+    /** As {@code kill -9} of all the nodes at once. */
+    public void kill(List<LocalNode> victims) {
+        victims.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+        victims.forEach(LocalNode::kill);
+    }
+
+    private List<LocalNode> launchIfDown(List<LocalNode> wanted) {
+        List<LocalNode> down = new ArrayList<>();
+        if (!wanted.stream().allMatch(LocalNode::isUp)) {
+            whileLocked(file.resolveSibling(""), () -> {
+                wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
+                down.forEach(node -> checkPorts(node.config()));
+                down.forEach(node -> node.launch(new Launcher(nodes.size(), tied)));
+            });
+        }
+        return down;
+    }
+
+    private void checkLoopback(NodeConfig node) {
+        String address = node.listen();
+        if (!InetAddresses.isInetAddress(address)
+                || !InetAddresses.forString(address).isLoopbackAddress()) {
+            throw new TarnException(
+                    ErrorCode.INVALID, file + " is not a local cluster: " + node.name() + " listens on " + address);
+        }
+    }
+
+    private static void checkAlive(LocalNode node) {
+        if (!node.isUp()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    node.name() + " exited as it started: " + node.lastWords() + " (see " + node.logFile() + ")");
+        }
+    }
+
+    private static void checkPorts(NodeConfig node) {
+        // A process that was just killed keeps its ports for a moment.
+        Poll.until(PORT_RELEASE_TIMEOUT, () -> busyPort(node).isEmpty());
+        busyPort(node).ifPresent(port -> {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Port " + port + ", which " + node.name() + " needs, is in use or not allowed. "
+                            + "Free it, or give a new cluster other ports with --port");
+        });
+    }
+
+    private static OptionalInt busyPort(NodeConfig node) {
+        return Ports.firstBusy(node.listen(), node.port(), NodeConfig.PORTS);
+    }
+
+    /** Keeps two commands from starting the same node. */
+    private static synchronized void whileLocked(Path dir, FileWork work) {
+        try {
+            Path lockFile = Files.createDirectories(dir.resolve("pids")).resolve(".lock");
+            try (FileChannel channel =
+                    FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                channel.lock();
+                work.run();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Can't write to " + dir, e);
+        }
+    }
+
+    private interface FileWork {
+        void run() throws IOException;
+    }
+}

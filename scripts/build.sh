@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# Brings build/ up to date with the sources. ./tarn calls it, with JAVA_HOME set, before every command.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+exec >&2 </dev/null
+
+readonly STAMP=build/.stamp LOCK=build/.lock
+
+# Folders count too: a deleted source shows as a change of its folder.
+is_fresh() {
+  [[ -f $STAMP && -z $(find tarn scripts/build.sh pom.xml ./*/pom.xml ./*/src/main -newer $STAMP -print -quit) ]]
+}
+
+# The kernel drops the lock when its holder dies. macOS has lockf in place of flock.
+lock() {
+  exec 9>$LOCK
+  if command -v flock >/dev/null; then flock 9; else lockf 9; fi
+}
+
+# A running node keeps the file that it has open, since a rename doesn't touch that.
+replace() {
+  cmp -s "$1" "$2" || { cp "$1" build/.incoming && mv -f build/.incoming "$2"; }
+}
+
+install_jars() {
+  local jar
+  for jar in cli/target/lib/*.jar; do
+    replace "$jar" "build/lib/${jar##*/}"
+  done
+  for jar in build/lib/*.jar; do
+    [[ -f cli/target/lib/${jar##*/} ]] || rm "$jar"
+  done
+}
+
+is_fresh && exit
+if ! command -v mvn >/dev/null; then
+  echo "tarn: needs Maven to build, and there is no mvn on the PATH. Install it: apt install maven, or brew install maven."
+  exit 1
+fi
+mkdir -p build/lib
+lock
+is_fresh && exit
+
+echo "Building Tarn. The first build downloads its libraries, and takes a few minutes."
+# Stamped with the start, so that an edit made during the build counts as newer.
+touch $STAMP.new
+rm -rf cli/target/lib
+if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
+  mvn --quiet --batch-mode --threads 1C --projects cli --also-make -Pdist -Dmaven.test.skip package; then
+  echo "tarn: the build failed; Maven's messages are above."
+  exit 1
+fi
+cp cli/target/tarn-cli-*.jar cli/target/lib/
+install_jars
+replace tarn build/tarn
+replace LICENSE build/LICENSE
+mv $STAMP.new $STAMP
