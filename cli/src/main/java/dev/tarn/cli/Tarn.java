@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -16,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             TestCommand.class,
             LocalCommand.class,
-            HelpCommand.class
+            HelpCommand.class,
         })
 public final class Tarn {
     @Option(
