@@ -1,0 +1,73 @@
+package dev.tarn.push;
+
+import dev.tarn.log.Log;
+import dev.tarn.protocol.TarnException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Appends blocks for any number of tasks, and keeps the bytes that the log has not confirmed within a window. */
+final class BlockSender {
+    private final Log log;
+    private final PushTarget target;
+    private final long windowBytes;
+    private final Queue<Send> waiting = new ArrayDeque<>();
+    private long bytesInFlight;
+    private volatile @Nullable TarnException stopped;
+
+    /** The block has entered the window once {@code admitted} completes. {@code saved} gives its offset. */
+    record Send(int partition, byte[] block, CompletableFuture<Void> admitted, CompletableFuture<Long> saved) {}
+
+    BlockSender(Log log, PushTarget target, long windowBytes) {
+        this.log = log;
+        this.target = target;
+        this.windowBytes = windowBytes;
+    }
+
+    Send send(int partition, byte[] block) {
+        Send send = new Send(partition, block, new CompletableFuture<>(), new CompletableFuture<>());
+        synchronized (this) {
+            waiting.add(send);
+        }
+        admit(0);
+        return send;
+    }
+
+    /** Fails all blocks that have not been sent yet, and all later ones. */
+    void stop(TarnException reason) {
+        stopped = reason;
+        admit(0);
+    }
+
+    private void admit(long freedBytes) {
+        List<Send> admitted = new ArrayList<>();
+        synchronized (this) {
+            bytesInFlight -= freedBytes;
+            while (!waiting.isEmpty() && (bytesInFlight < windowBytes || stopped != null)) {
+                Send send = waiting.remove();
+                bytesInFlight += send.block.length;
+                admitted.add(send);
+            }
+        }
+        admitted.forEach(this::append);
+    }
+
+    private void append(Send send) {
+        TarnException reason = stopped;
+        CompletableFuture<Long> appended = reason == null
+                ? log.append(target.topic(), send.partition, send.block)
+                : CompletableFuture.failedFuture(reason);
+        appended.whenComplete((offset, failure) -> {
+            if (failure == null) {
+                send.saved.complete(offset);
+            } else {
+                send.saved.completeExceptionally(failure);
+            }
+            admit(send.block.length);
+        });
+        send.admitted.complete(null);
+    }
+}

@@ -1,0 +1,219 @@
+package dev.tarn.push;
+
+import dev.tarn.client.Admin;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
+ * {@link #commit} or {@link #abort}. No method blocks, and any thread may call.
+ *
+ * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
+ */
+public final class PushJob {
+    /** What {@link #seal} asks for beyond serving the push. */
+    public enum Option {
+        /** Load the push, but don't serve it until it is released. */
+        HOLD,
+        /** Accept an empty push, or a key count far from the current version's. */
+        CONFIRM
+    }
+
+    private static final long MAX_WINDOW_BYTES = 64 << 20;
+    private static final Duration LOAD_TIMEOUT = Duration.ofHours(6);
+    private static final Duration SERVE_TIMEOUT = Duration.ofMinutes(5);
+
+    private final Admin admin;
+    private final Dataset dataset;
+    private final PushTarget target;
+    private final BlockSender sender;
+    private volatile boolean writing = true;
+
+    private PushJob(TarnClient client, Dataset dataset, long pushId) {
+        this.admin = client.admin();
+        this.dataset = dataset;
+        this.target = new PushTarget(dataset.getId(), pushId, dataset.getSpec().getPartitions());
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
+        this.sender = new BlockSender(client.log(), target, windowBytes);
+    }
+
+    /**
+     * Takes the push's cut. Call it before reading the inputs.
+     *
+     * @param expectedBytes the input's size, so that a push that can't fit is refused at once; 0 if unknown
+     */
+    public static CompletableFuture<PushJob> begin(TarnClient client, String dataset, AsOf asOf, long expectedBytes) {
+        long pushId = client.admin().newId();
+        return client.admin()
+                .beginPush(
+                        dataset,
+                        asOf.request()
+                                .setPushId(pushId)
+                                .setExpectedBytes(expectedBytes)
+                                .build())
+                .thenApply(begun -> {
+                    PushJob job = new PushJob(client, begun, pushId);
+                    job.keepAlive();
+                    return job;
+                });
+    }
+
+    /** The dataset as it was when the push began. */
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    public PushTarget target() {
+        return target;
+    }
+
+    /** Starts an attempt at a task in this process, which buffers up to about {@code bufferBytes}. */
+    public TaskWriter newTask(long bufferBytes) {
+        return new TaskWriter(sender, target.partitions(), admin.newId(), bufferBytes);
+    }
+
+    /** {@link #seal} and then {@link #awaitDone}. */
+    public CompletableFuture<PushResult> commit(Collection<TaskResult> results, Option... options) {
+        return seal(results, options).thenCompose(unused -> awaitDone());
+    }
+
+    /** Names the attempts that count, one for each task. If that is refused, the push is aborted. */
+    public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
+        SealPush seal = SealPush.newBuilder()
+                .setPushId(target.pushId())
+                .setManifest(TaskResult.manifest(target.partitions(), results))
+                .setHold(List.of(options).contains(Option.HOLD))
+                .setConfirmed(List.of(options).contains(Option.CONFIRM))
+                .build();
+        return admin.sealPush(name(), seal)
+                .handle((updated, failure) -> failure == null
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : abortUnlessSealed(TarnException.from(failure)))
+                .thenCompose(Function.identity())
+                .whenComplete((unused, failure) -> writing = false);
+    }
+
+    /** A seal without an answer may have gone through, and an abort settles whether the push can be served. */
+    private CompletableFuture<Void> abortUnlessSealed(TarnException cause) {
+        return abort(cause.getMessage()).handle((unused, abortFailure) -> {
+            if (cause.code() != ErrorCode.OUTCOME_UNKNOWN) {
+                throw cause;
+            }
+            if (abortFailure == null) {
+                throw new TarnException(ErrorCode.UNAVAILABLE, "The push could not be sealed, and is aborted", cause);
+            }
+            if (TarnException.from(abortFailure).code() != ErrorCode.CONFLICT) {
+                throw cause;
+            }
+            return null;
+        });
+    }
+
+    /**
+     * Completes once the healthy regions serve the sealed push or, if it is held, have loaded it. Fails with {@link
+     * DuplicateKeyException} or another reason if it is aborted, and with OUTCOME_UNKNOWN if it may yet be served.
+     */
+    public CompletableFuture<PushResult> awaitDone() {
+        return orUnknown(admin.awaitState(this::loaded, LOAD_TIMEOUT), "is not loaded yet, but may still be served")
+                .thenCompose(state -> {
+                    Push push = push(state);
+                    Manifest manifest = push.getManifest();
+                    PushResult result = new PushResult(
+                            push.getId(), push.getVersion(), States.keys(manifest), States.bytes(manifest));
+                    if (result.held()) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    return orUnknown(
+                            admin.awaitServed(name(), result.version(), SERVE_TIMEOUT)
+                                    .thenApply(served -> result),
+                            "is version " + result.version() + ", but some healthy region doesn't serve it yet");
+                });
+    }
+
+    /** The healthy regions that have not loaded the whole push yet. */
+    public List<String> regionsLoading() {
+        ClusterState state = admin.state();
+        return States.healthyRegions(state).stream()
+                .filter(region -> !state.getRegionsOrThrow(region)
+                        .getProgress()
+                        .getReadyPushesList()
+                        .contains(target.pushId()))
+                .toList();
+    }
+
+    /** Gives up the push, and fails its tasks in this process. Fails with CONFLICT if it is already a version. */
+    public CompletableFuture<Void> abort(String reason) {
+        writing = false;
+        sender.stop(aborted(reason));
+        return admin.abortPush(name(), target.pushId(), reason).thenAccept(unused -> {});
+    }
+
+    /** The wait for a change doubles as the timer, so the job needs no clock or thread of its own. */
+    private void keepAlive() {
+        admin.awaitState(
+                        state -> !writing || push(state).getStage() != Push.Stage.WRITING,
+                        Duration.ofMillis(States.TOUCH_PUSH_MS))
+                .whenComplete((state, failure) -> {
+                    if (failure == null || !writing) {
+                        return;
+                    }
+                    TarnException cause = TarnException.from(failure);
+                    if (cause.code() == ErrorCode.UNAVAILABLE) {
+                        admin.touchPush(name(), target.pushId());
+                        keepAlive();
+                    } else {
+                        sender.stop(cause);
+                    }
+                });
+    }
+
+    private boolean loaded(ClusterState state) {
+        Push push = push(state);
+        return push.getStage() == Push.Stage.ACTIVATED
+                || (push.getHeld() && States.readyToActivate(state, push.getId()));
+    }
+
+    /** Throws if the push has been aborted. */
+    private Push push(ClusterState state) {
+        Push push = States.push(States.requireDataset(state, name(), target.datasetId()), target.pushId())
+                .orElseThrow(() -> new TarnException(ErrorCode.NOT_FOUND, "The push has ended, and is no longer kept"));
+        if (push.getFailure().hasDuplicateKey()) {
+            throw new DuplicateKeyException(
+                    push.getFailure().getMessage(),
+                    push.getFailure().getDuplicateKey().toByteArray());
+        }
+        if (push.getStage() == Push.Stage.ABORTED) {
+            throw aborted(push.getFailure().getMessage());
+        }
+        return push;
+    }
+
+    private static <T> CompletableFuture<T> orUnknown(CompletableFuture<T> wait, String standing) {
+        return wait.exceptionally(failure -> {
+            TarnException cause = TarnException.from(failure);
+            throw cause.code() == ErrorCode.UNAVAILABLE
+                    ? new TarnException(ErrorCode.OUTCOME_UNKNOWN, "The push " + standing, cause)
+                    : cause;
+        });
+    }
+
+    private static TarnException aborted(String reason) {
+        return new TarnException(ErrorCode.CONFLICT, "The push was aborted: " + reason);
+    }
+
+    private String name() {
+        return dataset.getSpec().getName();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tarn.push;
+
+import dev.tarn.proto.Manifest;
+import dev.tarn.protocol.batch.BlockTotals;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/** What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}. */
+public record TaskResult(long attempt, List<Written> partitions) implements Serializable {
+    /** The attempt's blocks in a partition lie below {@code endOffset}. */
+    public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
+
+    static Manifest manifest(int partitions, Collection<TaskResult> results) {
+        BlockTotals[] totals = new BlockTotals[partitions];
+        Arrays.fill(totals, BlockTotals.NONE);
+        long[] endOffsets = new long[partitions];
+        Manifest.Builder manifest = Manifest.newBuilder();
+        for (TaskResult result : results) {
+            if (!result.partitions.isEmpty()) {
+                manifest.addAttempts(result.attempt);
+            }
+            for (Written written : result.partitions) {
+                totals[written.partition] = totals[written.partition].plus(written.totals);
+                endOffsets[written.partition] = Math.max(endOffsets[written.partition], written.endOffset);
+            }
+        }
+        for (int partition = 0; partition < partitions; partition++) {
+            manifest.addPartitions(totals[partition].toManifest(endOffsets[partition]));
+        }
+        return manifest.build();
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tarn.push;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.Log;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.BlockBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at one task of a push: it packs keys and values into a block per partition, and appends those to the
+ * batch log. One thread uses it at a time.
+ *
+ * <p>Each block carries the attempt's id, and servers load only the attempts that the manifest names. So an attempt
+ * that fails or is abandoned needs no cleaning up. A failed append is never repeated, since it may have been saved: the
+ * attempt gives no result, and the task must start again with a new writer.
+ */
+public final class TaskWriter {
+    private static final CompletableFuture<Void> ROOM = CompletableFuture.completedFuture(null);
+
+    private final BlockSender sender;
+    private final long attempt;
+    private final long blockBytes;
+    private final @Nullable BlockBuilder[] blocks;
+    private final AtomicLongArray endOffsets;
+    /** Blocks that aren't saved yet, plus one until {@link #finish}. */
+    private final AtomicInteger unsaved = new AtomicInteger(1);
+
+    private final CompletableFuture<Void> allSaved = new CompletableFuture<>();
+    private boolean finished;
+
+    /**
+     * A writer in another process than the {@link PushJob}'s.
+     *
+     * @param attempt random, and not used before
+     * @param memoryBytes about the most that it holds
+     */
+    public TaskWriter(Log log, PushTarget target, long attempt, long memoryBytes) {
+        this(new BlockSender(log, target, memoryBytes / 2), target.partitions(), attempt, memoryBytes / 2);
+    }
+
+    TaskWriter(BlockSender sender, int partitions, long attempt, long bufferBytes) {
+        this.sender = sender;
+        this.attempt = attempt;
+        // Blocks shrink as partitions grow in number. A builder's array is up to twice its content.
+        this.blockBytes = bufferBytes / partitions / 2;
+        this.blocks = new BlockBuilder[partitions];
+        this.endOffsets = new AtomicLongArray(partitions);
+    }
+
+    /** Adds an entry, and waits while the log is behind. */
+    public void put(byte[] key, byte[] value) {
+        TarnClient.await(putAsync(key, value));
+    }
+
+    /**
+     * Adds an entry. Wait for the result before adding the next: it completes when there is room, and fails once the
+     * attempt has. Throws TOO_LARGE for a key or value past the limits.
+     */
+    public CompletableFuture<Void> putAsync(byte[] key, byte[] value) {
+        checkState(!finished, "The task is finished");
+        if (allSaved.isCompletedExceptionally()) {
+            return allSaved.copy();
+        }
+        int partition = KeyHash.partition(KeyHash.of(key), blocks.length);
+        BlockBuilder block = blocks[partition];
+        if (block == null) {
+            block = new BlockBuilder(attempt);
+            blocks[partition] = block;
+        }
+        CompletableFuture<Void> room = block.fits(key, value) ? ROOM : send(partition, block);
+        block.add(key, value);
+        boolean full = block.size() >= Math.min(blockBytes, BlockBuilder.TARGET_BYTES);
+        return full ? send(partition, block) : room;
+    }
+
+    /** Sends what is left, and completes once every block is saved. */
+    public CompletableFuture<TaskResult> finish() {
+        checkState(!finished, "The task is finished");
+        finished = true;
+        for (int partition = 0; partition < blocks.length; partition++) {
+            BlockBuilder block = blocks[partition];
+            if (block != null && !block.isEmpty()) {
+                send(partition, block);
+            }
+        }
+        countSaved();
+        return allSaved.thenApply(unused -> result());
+    }
+
+    private CompletableFuture<Void> send(int partition, BlockBuilder block) {
+        unsaved.incrementAndGet();
+        BlockSender.Send send = sender.send(partition, block.finish());
+        send.saved().whenComplete((offset, failure) -> {
+            if (failure == null) {
+                endOffsets.accumulateAndGet(partition, offset + 1, Math::max);
+                countSaved();
+            } else {
+                allSaved.completeExceptionally(attemptFailed(TarnException.from(failure)));
+            }
+        });
+        return send.admitted();
+    }
+
+    /** Whatever became of the block, the attempt's outcome is known: it doesn't count. */
+    private static TarnException attemptFailed(TarnException cause) {
+        return cause.code() == ErrorCode.OUTCOME_UNKNOWN
+                ? new TarnException(ErrorCode.UNAVAILABLE, "The log did not confirm a part of the push", cause)
+                : cause;
+    }
+
+    private void countSaved() {
+        if (unsaved.decrementAndGet() == 0) {
+            allSaved.complete(null);
+        }
+    }
+
+    private TaskResult result() {
+        List<TaskResult.Written> written = new ArrayList<>();
+        for (int partition = 0; partition < blocks.length; partition++) {
+            BlockBuilder block = blocks[partition];
+            if (block != null && block.totals().keys() > 0) {
+                written.add(new TaskResult.Written(partition, block.totals(), endOffsets.get(partition)));
+            }
+        }
+        return new TaskResult(attempt, List.copyOf(written));
+    }
+}
