@@ -1,0 +1,204 @@
+package dev.tarn.records;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.avro.Schema;
+
+/**
+ * Reads Avro's binary encoding in place. Unlike Avro's decoder it works on a direct buffer without a copy, tells its
+ * position, and checks each length against the bytes that are there before anything is allocated.
+ */
+final class Cursor {
+    private final ByteBuffer buffer;
+    private int position;
+
+    Cursor(ByteBuffer value) {
+        buffer = value.slice().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    Cursor(byte[] value) {
+        buffer = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static TarnException malformed(String cause) {
+        return new TarnException(ErrorCode.CORRUPT, "A value doesn't match its schema: " + cause);
+    }
+
+    /** Little-endian, for absolute reads. */
+    ByteBuffer buffer() {
+        return buffer;
+    }
+
+    int position() {
+        return position;
+    }
+
+    void seek(int to) {
+        position = to;
+    }
+
+    void expectEnd() {
+        if (position != buffer.limit()) {
+            throw malformed("it has bytes after its end");
+        }
+    }
+
+    /** Passes over some bytes, and returns where they start. */
+    int advance(long length) {
+        if (length < 0 || length > buffer.limit() - position) {
+            throw malformed("it ends early");
+        }
+        int start = position;
+        position += (int) length;
+        return start;
+    }
+
+    int readSchemaId() {
+        long id = readVarint();
+        if (id < 1 || id > Integer.MAX_VALUE) {
+            throw malformed("its schema id is " + id);
+        }
+        return (int) id;
+    }
+
+    long readLong() {
+        long zigzag = readVarint();
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    private long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = buffer.get(advance(1));
+            value |= (long) (next & 0x7f) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw malformed("a number is too long");
+    }
+
+    /** A union's branch or an enum's symbol. */
+    <T> T readChoice(List<T> choices) {
+        long index = readLong();
+        if (index < 0 || index >= choices.size()) {
+            throw malformed("it picks " + index + " of " + choices.size() + " choices");
+        }
+        return choices.get((int) index);
+    }
+
+    boolean readBoolean() {
+        byte value = buffer.get(advance(1));
+        if (value != 0 && value != 1) {
+            throw malformed("a boolean is " + value);
+        }
+        return value == 1;
+    }
+
+    float readFloat() {
+        return buffer.getFloat(advance(Float.BYTES));
+    }
+
+    double readDouble() {
+        return buffer.getDouble(advance(Double.BYTES));
+    }
+
+    /** The content of a string, bytes or fixed. */
+    byte[] readBytes(Schema schema) {
+        return read(schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : readLong());
+    }
+
+    byte[] read(long length) {
+        int start = advance(length);
+        byte[] bytes = new byte[(int) length];
+        buffer.get(start, bytes);
+        return bytes;
+    }
+
+    String readString() {
+        return new String(read(readLong()), StandardCharsets.UTF_8);
+    }
+
+    /** The number of items in the next block of an array or map; 0 at its end. */
+    int readBlock() {
+        long count = readLong();
+        if (count < 0) {
+            count = -count;
+            readLong();
+        }
+        if (count < 0 || count > Limits.VALUE_BYTES) {
+            throw malformed("it has too many items");
+        }
+        return (int) count;
+    }
+
+    void skip(Schema schema) {
+        switch (schema.getType()) {
+            case NULL, BOOLEAN, FLOAT, DOUBLE, FIXED -> advance(fixedSize(schema));
+            case INT, LONG, ENUM -> readVarint();
+            case STRING, BYTES -> advance(readLong());
+            case UNION -> skip(readChoice(schema.getTypes()));
+            case ARRAY -> skipArray(schema.getElementType());
+            case MAP -> skipMap(schema.getValueType());
+            case RECORD -> skipFields(schema, schema.getFields().size());
+        }
+    }
+
+    /** Passes over the first fields of a record. */
+    void skipFields(Schema record, int count) {
+        List<Schema.Field> fields = record.getFields();
+        for (int i = 0; i < count; i++) {
+            skip(fields.get(i).schema());
+        }
+    }
+
+    /** Passes over a record, and returns where each field starts, and then where the record ends. */
+    int[] locateFields(Schema record) {
+        List<Schema.Field> fields = record.getFields();
+        int[] starts = new int[fields.size() + 1];
+        for (int i = 0; i < fields.size(); i++) {
+            starts[i] = position;
+            skip(fields.get(i).schema());
+        }
+        starts[fields.size()] = position;
+        return starts;
+    }
+
+    private void skipArray(Schema item) {
+        int size = fixedSize(item);
+        for (int count = readBlock(); count > 0; count = readBlock()) {
+            if (size >= 0) {
+                advance((long) count * size);
+            } else {
+                for (int i = 0; i < count; i++) {
+                    skip(item);
+                }
+            }
+        }
+    }
+
+    private void skipMap(Schema item) {
+        for (int count = readBlock(); count > 0; count = readBlock()) {
+            for (int i = 0; i < count; i++) {
+                advance(readLong());
+                skip(item);
+            }
+        }
+    }
+
+    private static int fixedSize(Schema schema) {
+        return switch (schema.getType()) {
+            case NULL -> 0;
+            case BOOLEAN -> 1;
+            case FLOAT -> Float.BYTES;
+            case DOUBLE -> Double.BYTES;
+            case FIXED -> schema.getFixedSize();
+            default -> -1;
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package dev.tarn.records;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/** Reads JSON with no number rounded, and within the limits. Use it for the JSON that is given to the codecs. */
+public final class Json {
+    /** Room for the request around a value. */
+    private static final int ENVELOPE_DEPTH = 4;
+    /** Bounds the heap that a tree takes, which can be 40 times the size of its text. */
+    private static final int MAX_TOKENS = 8_000_000;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(Limits.NESTING_DEPTH + ENVELOPE_DEPTH)
+                            .maxStringLength(Limits.REQUEST_BYTES)
+                            .maxTokenCount(MAX_TOKENS)
+                            .build())
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+                    .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+                    .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
+
+    /** Something that writes itself as JSON. */
+    public interface Content {
+        void writeTo(JsonGenerator json) throws IOException;
+    }
+
+    private Json() {}
+
+    public static JsonNode parse(String text) {
+        return parse(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static JsonNode parse(byte[] text) {
+        try (JsonParser parser = new ExactNumbers(MAPPER.createParser(text))) {
+            JsonNode node = MAPPER.readTree(parser);
+            if (node == null) {
+                throw new Misfit("Not valid JSON: it is empty");
+            }
+            return node;
+        } catch (StreamConstraintsException e) {
+            String cause = e.getOriginalMessage().replaceAll(", from `.*`", "");
+            throw new TarnException(ErrorCode.TOO_LARGE, "The JSON is past a limit: " + cause);
+        } catch (JsonProcessingException e) {
+            String where =
+                    e.getLocation() == null ? "" : " at " + e.getLocation().offsetDescription();
+            throw new Misfit("Not valid JSON" + where + ": " + withoutJacksonAdvice(e.getOriginalMessage()));
+        } catch (IOException | NumberFormatException e) {
+            throw new Misfit("Not valid JSON: " + e.getMessage());
+        }
+    }
+
+    /** As UTF-8. */
+    public static byte[] write(Content content) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (JsonGenerator json = MAPPER.createGenerator(out)) {
+            content.writeTo(json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    private static String withoutJacksonAdvice(String message) {
+        return message.replaceAll("(?s)( for `| \\(bound as| \\(start marker| \\(for \\w+ starting).*", "");
+    }
+
+    /** Short numbers stay doubles, which hold them exactly, are fast, and keep the sign of -0.0. */
+    private static final class ExactNumbers extends JsonParserDelegate {
+        private static final int DOUBLE_DIGITS = 15;
+
+        ExactNumbers(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public NumberTypeFP getNumberTypeFP() throws IOException {
+            String text = getText();
+            boolean plain = text.length() <= DOUBLE_DIGITS && text.indexOf('e') < 0 && text.indexOf('E') < 0;
+            return plain ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
+        }
+    }
+}

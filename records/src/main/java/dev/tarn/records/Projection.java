@@ -1,0 +1,44 @@
+package dev.tarn.records;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.Schema;
+
+/** Copies the named fields of a value, and stops after the last. */
+final class Projection implements ViewFunction {
+    private final Schemas schemas;
+    private final Set<String> names;
+    private final Map<Integer, Schema> projected = new ConcurrentHashMap<>();
+
+    Projection(Schemas schemas, List<String> names) {
+        this.schemas = schemas;
+        this.names = Set.copyOf(names);
+        schemas.newestValue();
+        names.forEach(name -> schemas.field(schemas.newestId(), name));
+    }
+
+    /** Of the result, for a value of the given schema. */
+    Schema schema(int id) {
+        return projected.computeIfAbsent(id, unused -> Types.select(schemas.value(id), names::contains));
+    }
+
+    @Override
+    public byte[] apply(ByteBuffer value) {
+        Cursor in = new Cursor(value);
+        int id = in.readSchemaId();
+        Sink out = Sink.forValue(id);
+        List<Schema.Field> fields = schemas.value(id).getFields();
+        for (int i = 0, left = names.size(); i < fields.size() && left > 0; i++) {
+            int start = in.position();
+            in.skip(fields.get(i).schema());
+            if (names.contains(fields.get(i).name())) {
+                out.copy(in.buffer(), start, in.position());
+                left--;
+            }
+        }
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tarn.records;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import dev.tarn.protocol.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+
+/**
+ * Value bytes: a varint schema id, then the Avro binary of the row without its key columns. Values of a dataset of
+ * bytes are taken as they are, and are base64 in JSON.
+ */
+public final class ValueCodec {
+    private final Schemas schemas;
+    private final ValueReader whole;
+    private final Cache<Schema, ValueReader> readers =
+            CacheBuilder.newBuilder().weakKeys().maximumSize(64).build();
+
+    ValueCodec(Schemas schemas) {
+        this.schemas = schemas;
+        whole = new ValueReader(schemas, schemas::value, schemas::newestValue);
+    }
+
+    /** The schema that a record value names. A reader that doesn't have it yet must wait for it. */
+    public static int schemaId(ByteBuffer value) {
+        return new Cursor(value).readSchemaId();
+    }
+
+    /** From a row or a value, under the schema that {@link Schemas#find} gives. Key columns are left out. */
+    public byte[] fromRecord(GenericRecord record) {
+        return encode(schemas.require(record.getSchema()), record);
+    }
+
+    /** From Java values by field name, without key columns. */
+    public byte[] fromJava(Map<String, ?> fields) {
+        return encodeValue(fields.keySet(), fields);
+    }
+
+    /** From an object without key columns. Omitted fields take their defaults, or null. */
+    public byte[] fromJson(JsonNode value) {
+        if (schemas.isBytes()) {
+            byte[] bytes = fromBase64(value);
+            Limits.checkValue(bytes);
+            return bytes;
+        }
+        return encodeValue(fieldNames(value), value);
+    }
+
+    /** As {@link #fromJson}, from an object that also has the key columns. */
+    public byte[] fromJsonRow(JsonNode row) {
+        return encode(schemas.newestWith(fieldNames(row)), row);
+    }
+
+    /** Throws unless the bytes are a value of the schema that they name. Needs no more memory than their size. */
+    public void validate(ByteBuffer value) {
+        if (!schemas.isBytes()) {
+            Cursor in = new Cursor(value);
+            Validator.checkToEnd(schemas.value(in.readSchemaId()), in);
+        }
+    }
+
+    /** Under the newest schema. Logical types come as their plain Avro types. */
+    public GenericRecord toRecord(byte[] value) {
+        return whole.toRecord(value);
+    }
+
+    /** Under the caller's schema of the row or the value. Key columns are left out. */
+    public GenericRecord toRecord(byte[] value, Schema reader) {
+        return reader(reader).toRecord(value);
+    }
+
+    /** Under the newest schema. */
+    public void writeJson(byte[] value, JsonGenerator json) throws IOException {
+        whole.writeJson(value, json);
+    }
+
+    /** Reads whole values under the newest schema. */
+    public ValueReader reader() {
+        return whole;
+    }
+
+    /** Reads whole values under the caller's schema, which must be able to read the schema of each. */
+    public ValueReader reader(Schema reader) {
+        return readers.asMap().computeIfAbsent(reader, this::newReader);
+    }
+
+    /** Reads the values that a {@code View.Fields} of these names returns. Make one for each request. */
+    public ValueReader reader(List<String> fields) {
+        Projection projection = new Projection(schemas, fields);
+        return new ValueReader(schemas, projection::schema, () -> projection.schema(schemas.newestId()));
+    }
+
+    static List<String> fieldNames(JsonNode object) {
+        if (!object.isObject()) {
+            throw new Misfit("Expected a JSON object of fields, not " + Misfit.show(object));
+        }
+        return ImmutableList.copyOf(object.fieldNames());
+    }
+
+    static byte[] fromBase64(JsonNode text) {
+        try {
+            return Scalars.binary(text.isTextual() ? text.textValue() : text);
+        } catch (IllegalArgumentException e) {
+            throw new Misfit("Expected bytes as a base64 string, not " + Misfit.show(text));
+        }
+    }
+
+    private ValueReader newReader(Schema reader) {
+        SchemaRules.checkShape(reader);
+        Schema value = schemas.withoutKey(reader);
+        return new ValueReader(schemas, schemas::value, () -> value);
+    }
+
+    private byte[] encodeValue(Collection<String> names, Object value) {
+        int id = schemas.newestWith(names);
+        names.forEach(name -> schemas.field(id, name));
+        return encode(id, value);
+    }
+
+    private byte[] encode(int schemaId, Object row) {
+        Schema schema = schemas.value(schemaId);
+        Sink out = Sink.forValue(schemaId);
+        Encoder.writeRecord(schema, row, schemas.keyColumns(), out);
+        return out.toValue();
+    }
+}
