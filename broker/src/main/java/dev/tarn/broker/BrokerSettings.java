@@ -1,0 +1,106 @@
+package dev.tarn.broker;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.protocol.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.Properties;
+import kafka.server.KafkaConfig;
+
+/** Kafka's configuration for one log node. */
+final class BrokerSettings {
+    static final String QUORUM_LISTENER = "QUORUM";
+    private static final String BROKER_LISTENER = "BROKER";
+
+    private final Properties settings = new Properties();
+
+    private BrokerSettings() {}
+
+    static KafkaConfig of(KafkaLayout layout, NodeConfig node, Path dataDir) {
+        BrokerSettings builder = new BrokerSettings();
+        builder.identity(layout, node, dataDir);
+        builder.durability(layout);
+        builder.failover();
+        builder.throughput();
+        return KafkaConfig.fromProps(builder.settings, false);
+    }
+
+    private void identity(KafkaLayout layout, NodeConfig node, Path dataDir) {
+        boolean voter = layout.voters().contains(node);
+        set("node.id", KafkaLayout.brokerId(node));
+        set("process.roles", voter ? "broker,controller" : "broker");
+        set("broker.rack", node.region());
+        set("log.dirs", dataDir);
+        set("listeners", listeners(node.listen(), node, voter));
+        set("advertised.listeners", listeners(node.host(), node, voter));
+        set("listener.security.protocol.map", BROKER_LISTENER + ":PLAINTEXT," + QUORUM_LISTENER + ":PLAINTEXT");
+        set("inter.broker.listener.name", BROKER_LISTENER);
+        set("controller.listener.names", QUORUM_LISTENER);
+        set(
+                "controller.quorum.bootstrap.servers",
+                layout.voters().stream()
+                        .map(peer -> peer.host() + ":" + peer.quorumPort())
+                        .collect(joining(",")));
+    }
+
+    private static String listeners(String host, NodeConfig node, boolean voter) {
+        String broker = BROKER_LISTENER + "://" + host + ":" + node.port();
+        return voter ? broker + "," + QUORUM_LISTENER + "://" + host + ":" + node.quorumPort() : broker;
+    }
+
+    private void durability(KafkaLayout layout) {
+        set("log.flush.interval.messages", 1);
+        set("min.insync.replicas", layout.majority());
+        set("unclean.leader.election.enable", false);
+        set("auto.create.topics.enable", false);
+        set("log.retention.ms", -1);
+        set("message.max.bytes", KafkaLayout.MAX_BATCH_BYTES);
+    }
+
+    private void failover() {
+        set("broker.session.timeout.ms", 3000);
+        set("broker.heartbeat.interval.ms", 500);
+        set("replica.lag.time.max.ms", 3000);
+        set("replica.socket.timeout.ms", 3000);
+        set("replica.fetch.backoff.ms", 100);
+        set("controller.quorum.fetch.timeout.ms", 1500);
+        set("controller.quorum.election.timeout.ms", 750);
+        set("controller.quorum.election.backoff.max.ms", 500);
+        set("controller.quorum.request.timeout.ms", 1000);
+        set("socket.connection.setup.timeout.ms", 1000);
+        set("socket.connection.setup.timeout.max.ms", 1500);
+        set("leader.imbalance.check.interval.seconds", 30);
+        // A node that starts alone waits for the others rather than exiting.
+        set("initial.broker.registration.timeout.ms", Integer.MAX_VALUE);
+    }
+
+    private void throughput() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        set("replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector");
+        // A follower learns that a record is saved only from its next fetch, and its readers wait for that.
+        set("replica.fetch.wait.max.ms", 50);
+        set("replica.fetch.max.bytes", 4 << 20);
+        set("replica.fetch.response.max.bytes", 8 << 20);
+        // Each append waits for the disk, so more threads than cores pay.
+        set("num.replica.fetchers", Math.clamp(cores / 4, 1, 8));
+        set("num.io.threads", Math.clamp(cores, 4, 16));
+        set("num.network.threads", Math.clamp(cores / 8, 2, 8));
+        set("num.recovery.threads.per.data.dir", Math.clamp(cores, 2, 8));
+        set("queued.max.request.bytes", Math.max(Runtime.getRuntime().maxMemory() / 6, 48 << 20));
+        set("socket.request.max.bytes", 40 << 20);
+        set("socket.send.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
+        set("socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
+        set("replica.socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
+        set("max.incremental.fetch.session.cache.slots", 10_000);
+        set("log.index.size.max.bytes", 1 << 20);
+        set("log.retention.check.interval.ms", 10_000);
+        set("log.segment.delete.delay.ms", 10_000);
+        // No topic is compacted, and the cleaner would take 128 MiB of heap.
+        set("log.cleaner.dedupe.buffer.size", 2 << 20);
+    }
+
+    private void set(String name, Object value) {
+        settings.setProperty(name, String.valueOf(value));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tarn.broker;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contracts of Log and LogAdmin, on real brokers. One region has a second broker, which doesn't vote. */
+@Timeout(120)
+class KafkaLogIT {
+    private static LogCluster cluster;
+    private static Log log;
+    private static LogAdmin admin;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+        cluster = new LogCluster(root, 12000, 4);
+        cluster.start(0, 1, 2, 3);
+        cluster.awaitReady(0, 1, 2, 3);
+        log = new KafkaLog(cluster.config, "east");
+        admin = new KafkaLogAdmin(cluster.config);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+        log.close();
+        admin.close();
+    }
+
+    @Test
+    void appendsAreSavedAndReadInTheOrderOfTheCalls() throws Exception {
+        Topic topic = create(Topic.stream(-1), 2);
+        List<CompletableFuture<Long>> offsets = new ArrayList<>();
+        for (int i = 0; i < 5000; i++) {
+            offsets.add(log.append(topic, 1, new byte[] {(byte) i}));
+        }
+        assertThat(offsets.stream().map(CompletableFuture::join))
+                .isEqualTo(LongStream.range(0, 5000).boxed().toList());
+        try (Log.Cursor first = log.open(topic, 1, 0, LogRecord.NO_EPOCH);
+                Log.Cursor second = log.open(topic, 1, 4000, LogRecord.NO_EPOCH)) {
+            assertThat(read(first, 5000)).allMatch(record -> record.value()[0] == (byte) record.offset());
+            assertThat(read(second, 1000).getFirst().offset()).isEqualTo(4000);
+        }
+        assertThat(admin.endOffsets(topic, 2).get()).containsExactly(0L, 5000L);
+    }
+
+    @Test
+    void theLargestRecordFitsAndALargerOneIsRefused() throws Exception {
+        byte[] largest = new byte[Limits.LOG_RECORD_BYTES];
+        new Random(1).nextBytes(largest);
+        for (Topic topic : List.of(create(Topic.stream(2), 1), create(Topic.batch(2, -2), 1))) {
+            assertThat(failure(log.append(topic, 0, new byte[largest.length + 1])))
+                    .isEqualTo(ErrorCode.TOO_LARGE);
+            assertThat(log.append(topic, 0, largest).get()).isZero();
+            try (Log.Cursor cursor = log.open(topic, 0, 0, LogRecord.NO_EPOCH)) {
+                assertThat(read(cursor, 1).getFirst().value()).isEqualTo(largest);
+            }
+        }
+    }
+
+    @Test
+    void aMissingTopicHoldsUpNoOtherAndWorksOnceCreated() throws Exception {
+        CompletableFuture<Long> early = log.append(Topic.stream(3), 0, new byte[1]);
+        try (Log.Cursor cursor = log.open(Topic.stream(3), 0, 0, LogRecord.NO_EPOCH)) {
+            log.append(create(Topic.stream(4), 1), 0, new byte[1]).get();
+            assertThat(early).isNotDone();
+            create(Topic.stream(3), 1);
+            assertThat(early.get()).isZero();
+            assertThat(read(cursor, 1)).hasSize(1);
+        }
+    }
+
+    @Test
+    void aCursorTellsATrimmedPositionFromALostOne() throws Exception {
+        Topic topic = create(Topic.stream(5), 2);
+        for (int i = 0; i < 10; i++) {
+            log.append(topic, 0, new byte[1]).get();
+        }
+        admin.trim(topic, List.of(4L, 0L)).get();
+        assertThat(admin.startOffsets(topic, 2).get()).containsExactly(4L, 0L);
+        try (Log.Cursor trimmed = log.open(topic, 0, 3, LogRecord.NO_EPOCH);
+                Log.Cursor kept = log.open(topic, 0, 4, LogRecord.NO_EPOCH)) {
+            assertThat(failure(trimmed.next())).isEqualTo(ErrorCode.NOT_FOUND);
+            try (Log.Cursor lost =
+                    log.open(topic, 0, 11, read(kept, 6).getLast().epoch())) {
+                assertThat(failure(lost.next())).isEqualTo(ErrorCode.CORRUPT);
+            }
+        }
+        assertThat(admin.offsetsAt(topic, 2, 0).get()).containsExactly(4L, 0L);
+        assertThat(admin.offsetsAt(topic, 2, Long.MAX_VALUE).get()).containsExactly(10L, 0L);
+    }
+
+    @Test
+    void aCursorThatIsNotReadHoldsUpNoOther() throws Exception {
+        Topic topic = create(Topic.batch(6, 6), 2);
+        CompletableFuture<Long> last = null;
+        for (int i = 0; i < 80; i++) {
+            last = log.append(topic, i % 2, new byte[512 << 10]);
+        }
+        last.get();
+        try (Log.Cursor idle = log.open(topic, 0, 0, LogRecord.NO_EPOCH);
+                Log.Cursor busy = log.open(topic, 1, 0, LogRecord.NO_EPOCH)) {
+            assertThat(read(busy, 40)).hasSize(40);
+            assertThat(idle.next().get()).hasSizeLessThan(10);
+        }
+    }
+
+    @Test
+    void createAndDeleteMayBeRepeated() throws Exception {
+        Topic topic = create(create(Topic.batch(7, 7), 3), 3);
+        LogCluster.eventually("it is listed", () -> admin.topics().get().contains(topic));
+        admin.delete(topic).get();
+        admin.delete(topic).get();
+        LogCluster.eventually("it is gone", () -> !admin.topics().get().contains(topic));
+    }
+
+    private static Topic create(Topic topic, int partitions) throws Exception {
+        admin.create(topic, partitions).get();
+        return topic;
+    }
+
+    static List<LogRecord> read(Log.Cursor cursor, long count) throws Exception {
+        List<LogRecord> records = new ArrayList<>();
+        while (records.size() < count) {
+            records.addAll(cursor.next().get(60, SECONDS));
+        }
+        return records;
+    }
+
+    private static ErrorCode failure(CompletableFuture<?> call) {
+        return TarnException.from(catchThrowable(() -> call.get(60, SECONDS))).code();
+    }
+}

@@ -1,0 +1,174 @@
+package dev.tarn.broker;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.utils.Utils;
+
+/** Log nodes as real processes on loopback, and what can be done to them. Node i is in region i modulo 3. */
+final class LogCluster implements AutoCloseable {
+    static final List<String> REGIONS = List.of("east", "central", "west");
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    final ClusterConfig config;
+    private final Path root;
+    private final int port;
+    private final Map<Integer, Process> processes = new HashMap<>();
+
+    LogCluster(Path root, int port, int nodes) {
+        this.root = root;
+        this.port = port;
+        this.config = config(root, port, nodes);
+    }
+
+    static ClusterConfig config(Path root, int port, int count) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            String dir = root.resolve(name(i)).toString();
+            int first = port + i * NodeConfig.PORTS;
+            nodes.add(new NodeConfig(name(i), Role.LOG, REGIONS.get(i % 3), "a", "127.0.0.1", "127.0.0.1", first, dir));
+        }
+        return new ClusterConfig("test" + port, nodes);
+    }
+
+    private static String name(int node) {
+        return "log" + node;
+    }
+
+    Path dir(int node) {
+        return root.resolve(name(node));
+    }
+
+    void start(int... nodes) throws IOException {
+        for (int node : nodes) {
+            Files.deleteIfExists(root.resolve(name(node) + ".ready"));
+            ProcessBuilder builder = new ProcessBuilder(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-Xmx384m",
+                    "-XX:+UseSerialGC",
+                    "-XX:TieredStopAtLevel=1",
+                    "--enable-native-access=ALL-UNNAMED",
+                    "--sun-misc-unsafe-memory-access=allow",
+                    "-Dkafka.log.level=" + System.getProperty("broker.log.level", "WARN"),
+                    BrokerMain.class.getName(),
+                    root.toString(),
+                    String.valueOf(port),
+                    String.valueOf(config.nodes().size()),
+                    name(node));
+            builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            builder.redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                            root.resolve(name(node) + ".log").toFile()));
+            processes.put(node, builder.start());
+        }
+    }
+
+    boolean ready(int node) {
+        return Files.exists(root.resolve(name(node) + ".ready"));
+    }
+
+    void awaitReady(int... nodes) {
+        for (int node : nodes) {
+            eventually(name(node) + " is ready", () -> ready(node));
+        }
+    }
+
+    void kill(int... nodes) {
+        end(nodes, Process::destroyForcibly);
+    }
+
+    void stopCleanly(int... nodes) {
+        end(nodes, Process::destroy);
+    }
+
+    private void end(int[] nodes, Consumer<Process> how) {
+        for (int node : nodes) {
+            how.accept(processes.get(node));
+        }
+        for (int node : nodes) {
+            Process process = processes.get(node);
+            eventually(name(node) + " has ended", () -> !process.isAlive());
+        }
+    }
+
+    void signal(String signal, int node) throws IOException, InterruptedException {
+        run("sh", "-c", "kill -" + signal + " " + processes.get(node).pid());
+    }
+
+    void wipe(int node) throws IOException {
+        Utils.delete(dir(node).toFile());
+    }
+
+    /** Copies a stopped node's directory aside. */
+    void backUp(int node) throws IOException, InterruptedException {
+        Utils.delete(Path.of(dir(node) + ".old").toFile());
+        run("cp", "-a", dir(node).toString(), dir(node) + ".old");
+    }
+
+    void restoreBackup(int node) throws IOException, InterruptedException {
+        wipe(node);
+        run("cp", "-a", dir(node) + ".old", dir(node).toString());
+    }
+
+    private static void run(String... command) throws IOException, InterruptedException {
+        if (new ProcessBuilder(command).start().waitFor() != 0) {
+            throw new IOException("Failed: " + List.of(command));
+        }
+    }
+
+    String output(int node) throws IOException {
+        return Files.readString(root.resolve(name(node) + ".log"));
+    }
+
+    List<TopicPartitionInfo> describe(Topic topic) throws ExecutionException, InterruptedException {
+        String name = new KafkaLayout(config).name(topic);
+        try (Admin admin = new KafkaClients(config).admin()) {
+            return admin.describeTopics(List.of(name))
+                    .allTopicNames()
+                    .get()
+                    .get(name)
+                    .partitions();
+        }
+    }
+
+    void awaitInSync(Topic topic, int copies) {
+        eventually(
+                copies + " copies are in sync",
+                () -> describe(topic).stream()
+                        .allMatch(partition -> partition.isr().size() == copies));
+    }
+
+    int quorumLeader() throws ExecutionException, InterruptedException {
+        try (Admin admin = new KafkaClients(config).admin()) {
+            int id = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
+            return config.nodes().stream().map(KafkaLayout::brokerId).toList().indexOf(id);
+        }
+    }
+
+    static void eventually(String what, Callable<Boolean> condition) {
+        await(what).atMost(PATIENCE).ignoreExceptions().until(condition);
+    }
+
+    @Override
+    public void close() {
+        kill(processes.keySet().stream().mapToInt(node -> node).toArray());
+    }
+}
