@@ -1,6 +1,5 @@
 package dev.tarn.cli;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
@@ -65,7 +64,7 @@ final class LocalCommand {
             LocalCluster cluster = LocalCluster.existsIn(dir()) ? reopen() : LocalCluster.create(dir(), layout);
             note("Starting " + cluster.nodes().stream().filter(node -> !node.isUp()).count() + " nodes...");
             cluster.up();
-            print(describe(cluster), welcome(cluster));
+            print(list(cluster).document(), welcome(cluster));
         }
 
         private LocalCluster reopen() {
@@ -80,10 +79,8 @@ final class LocalCommand {
         }
 
         private static String welcome(LocalCluster cluster) {
-            Table gateways = new Table("REGION", "HTTP", "REDIS");
-            for (NodeConfig gateway : cluster.config().nodes(Role.GATEWAY)) {
-                gateways.add(gateway.region(), http(gateway), redis(gateway));
-            }
+            Listing gateways = new Listing("gateways", "region", "http", "redis");
+            cluster.nodes(node -> node.role() == Role.GATEWAY).forEach(node -> gateways.add(describe(node)));
             String hint = cluster.file().startsWith(LocalCluster.defaultDir())
                     ? ""
                     : "\n\nTo use it: export TARN_CLUSTER='" + cluster.file() + "'";
@@ -95,15 +92,8 @@ final class LocalCommand {
     static final class Status extends InFolder {
         @Override
         void run() {
-            ObjectNode document = describe(LocalCluster.open(dir()));
-            Table table = new Table("NODE", "STATE", "PID", "ADDRESS");
-            document.get("nodes")
-                    .forEach(node -> table.add(
-                            node.get("name").asText(),
-                            node.get("up").asBoolean() ? "up" : "down",
-                            node.get("pid").asText("-"),
-                            node.get("address").asText()));
-            print(document, table);
+            Listing nodes = list(LocalCluster.open(dir()));
+            print(nodes.document(), nodes);
         }
     }
 
@@ -121,7 +111,7 @@ final class LocalCommand {
             for (LocalNode node : cluster.start(names.stream().map(cluster::node).toList(), READY_WAIT)) {
                 note(node.name() + " runs, but is not ready yet. Its log is " + node.logFile());
             }
-            print(describe(cluster), "Started " + String.join(", ", names) + ".");
+            print(list(cluster).document(), "Started " + String.join(", ", names) + ".");
         }
     }
 
@@ -131,38 +121,32 @@ final class LocalCommand {
         void run() {
             LocalCluster cluster = LocalCluster.open(dir());
             cluster.down();
-            print(describe(cluster), "The cluster is down. Its data stays in " + dir() + ".");
+            print(list(cluster).document(), "The cluster is down. Its data stays in " + dir() + ".");
         }
     }
 
-    private static ObjectNode describe(LocalCluster cluster) {
-        ObjectNode document = Output.object().put("cluster", cluster.file().toString());
-        ArrayNode nodes = document.putArray("nodes");
-        for (LocalNode node : cluster.nodes()) {
-            NodeConfig config = node.config();
-            Long pid = node.process().map(ProcessHandle::pid).orElse(null);
-            ObjectNode entry = nodes.addObject()
-                    .put("name", config.name())
-                    .put("role", config.role().toString())
-                    .put("region", config.region())
-                    .put("pid", pid)
-                    .put("up", pid != null)
-                    .put("dir", config.dir())
-                    .put("address", config.address())
-                    .put("metrics", "http://" + config.host() + ":" + config.metricsPort() + "/metrics")
-                    .put("log", node.logFile().toString());
-            if (config.role() == Role.GATEWAY) {
-                entry.put("http", http(config)).put("redis", redis(config));
-            }
+    private static Listing list(LocalCluster cluster) {
+        Listing nodes = new Listing("nodes", "name", "up", "pid", "address");
+        cluster.nodes().forEach(node -> nodes.add(describe(node)));
+        return nodes;
+    }
+
+    private static ObjectNode describe(LocalNode node) {
+        NodeConfig config = node.config();
+        Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+        ObjectNode entry = Output.object()
+                .put("name", config.name())
+                .put("role", config.role().toString())
+                .put("region", config.region())
+                .put("pid", pid)
+                .put("up", pid != null)
+                .put("dir", config.dir())
+                .put("address", config.address())
+                .put("metrics", "http://" + config.host() + ":" + config.metricsPort() + "/metrics")
+                .put("log", node.logFile().toString());
+        if (config.role() == Role.GATEWAY) {
+            entry.put("http", "http://" + config.address()).put("redis", config.host() + ":" + config.redisPort());
         }
-        return document;
-    }
-
-    private static String http(NodeConfig gateway) {
-        return "http://" + gateway.address();
-    }
-
-    private static String redis(NodeConfig gateway) {
-        return gateway.host() + ":" + gateway.redisPort();
+        return entry;
     }
 }

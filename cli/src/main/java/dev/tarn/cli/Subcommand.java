@@ -2,6 +2,7 @@ package dev.tarn.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
+import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -61,6 +62,10 @@ abstract class Subcommand implements Callable<Integer> {
                     + String.join(", ", cluster().regions()));
         }
         return region;
+    }
+
+    final TarnClient connect() {
+        return TarnClient.connect(cluster(), region());
     }
 
     final boolean json() {

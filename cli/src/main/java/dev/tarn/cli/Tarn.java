@@ -1,6 +1,7 @@
 package dev.tarn.cli;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,14 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             TestCommand.class,
             LocalCommand.class,
+            DatasetCommand.class,
+            StatusCommand.class,
+            VersionsCommand.class,
+            RollbackCommand.class,
+            RunningPushCommand.Activate.class,
+            RunningPushCommand.Abort.class,
+            VerifyCommand.class,
+            RegionCommand.class,
             HelpCommand.class,
         })
 public final class Tarn {
@@ -54,6 +63,7 @@ public final class Tarn {
         CommandLine commandLine = new CommandLine(tarn)
                 // A key may start with '@'.
                 .setExpandAtFiles(false)
+                .registerConverter(Duration.class, new DurationConverter())
                 .setUsageHelpAutoWidth(true)
                 .setParameterExceptionHandler(failures)
                 .setExecutionExceptionHandler(failures);

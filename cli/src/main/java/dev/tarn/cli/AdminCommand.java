@@ -1,0 +1,16 @@
+package dev.tarn.cli;
+
+import dev.tarn.client.Admin;
+import dev.tarn.client.TarnClient;
+
+/** A command that inspects or changes the cluster through a client. */
+abstract class AdminCommand extends Subcommand {
+    abstract void run(Admin admin) throws Exception;
+
+    @Override
+    final void run() throws Exception {
+        try (TarnClient client = connect()) {
+            run(client.admin());
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.Admin;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Quota;
+import dev.tarn.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "dataset",
+        description = "Create, list, change and delete datasets.",
+        subcommands = {
+            DatasetCommand.Create.class,
+            DatasetCommand.ListAll.class,
+            DatasetCommand.Schema.class,
+            DatasetCommand.SetQuota.class,
+            DatasetCommand.Delete.class
+        })
+final class DatasetCommand {
+
+    @Command(name = "create", description = "Create a dataset of records (--key) or of opaque bytes (--bytes).")
+    static final class Create extends Subcommand {
+        @Parameters(paramLabel = "NAME", description = "Letters, digits, '_', '.' and '-'.")
+        String name;
+
+        @Option(names = "--key", paramLabel = "COL", split = ",", description = "The key's columns.")
+        List<String> keyColumns = new ArrayList<>();
+
+        @Option(names = "--bytes", description = "Keys and values are opaque bytes.")
+        boolean bytes;
+
+        @Option(
+                names = "--schema",
+                paramLabel = "FILE",
+                description = "The row's Avro schema, as a file or as JSON. Default: that of the first push.")
+        @Nullable
+        String schema;
+
+        @Option(names = "--partitions", paramLabel = "N", description = "Fixed for good; aim for a few GB in each.")
+        @Nullable
+        Integer partitions;
+
+        @Option(names = "--rewind", paramLabel = "AGE", description = "The age of a push's data when it has no --as-of.")
+        @Nullable
+        Duration rewind;
+
+        @Option(names = "--ttl", paramLabel = "AGE", description = "How long a streamed write lives. Default: for ever.")
+        Duration ttl = Duration.ZERO;
+
+        @Override
+        void run() throws IOException {
+            DatasetSpec spec = spec();
+            String schemaText = schema == null ? null : readSchema(schema);
+            try (TarnClient client = connect()) {
+                Dataset dataset = await(client.admin().createDataset(spec, schemaText));
+                print(
+                        DatasetReport.summary(dataset),
+                        "Created " + name + " with " + dataset.getSpec().getPartitions() + " partitions.");
+            }
+        }
+
+        private DatasetSpec spec() {
+            if (bytes != keyColumns.isEmpty()) {
+                throw wrongUsage("Give either --key COL[,COL] or --bytes");
+            }
+            if (bytes && schema != null) {
+                throw wrongUsage("A dataset of opaque bytes takes no --schema");
+            }
+            DatasetSpec.Builder spec = DatasetSpec.newBuilder()
+                    .setName(name)
+                    .addAllKeyColumns(keyColumns)
+                    .setTtlMs(ttl.toMillis());
+            if (partitions != null) {
+                if (partitions < 1 || partitions > Limits.PARTITIONS) {
+                    throw wrongUsage("--partitions must be from 1 to " + Limits.PARTITIONS);
+                }
+                spec.setPartitions(partitions);
+            }
+            if (rewind != null) {
+                spec.setRewindMs(rewind.toMillis());
+            }
+            return spec.build();
+        }
+    }
+
+    @Command(name = "list", description = "List the datasets.")
+    static final class ListAll extends AdminCommand {
+        @Override
+        void run(Admin admin) {
+            Listing datasets = DatasetReport.listing(admin.state());
+            print(datasets.document(), datasets);
+        }
+    }
+
+    @Command(name = "schema", description = "Show a dataset's latest schema, or add one that is compatible.")
+    static final class Schema extends AdminCommand {
+        @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+        String name;
+
+        @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "An Avro schema to add.")
+        @Nullable
+        String schema;
+
+        @Override
+        void run(Admin admin) throws IOException {
+            Dataset dataset = await(schema == null ? admin.describe(name) : admin.addSchema(name, readSchema(schema)));
+            ObjectNode document = Output.object().put("schemas", dataset.getSchemasCount());
+            if (dataset.getSchemasCount() == 0) {
+                print(document.putNull("schema"), name + " has no schema.");
+                return;
+            }
+            document.set("schema", new ObjectMapper().readTree(dataset.getSchemasList().getLast()));
+            print(document, document.get("schema").toPrettyString());
+        }
+    }
+
+    @Command(name = "quota", description = "Show or set how much reading each server gives a dataset. 0 is no limit.")
+    static final class SetQuota extends AdminCommand {
+        @Parameters(paramLabel = "NAME", description = "The dataset.")
+        String name;
+
+        @Option(names = "--keys-per-second", paramLabel = "N", description = "Keys read from one server.")
+        @Nullable
+        Long keys;
+
+        @Option(names = "--bytes-per-second", paramLabel = "N", description = "Bytes read from one server.")
+        @Nullable
+        Long bytes;
+
+        @Override
+        void run(Admin admin) {
+            Quota before = await(admin.describe(name)).getQuota();
+            Quota quota = Quota.newBuilder()
+                    .setKeysPerSecond(keys == null ? before.getKeysPerSecond() : keys)
+                    .setBytesPerSecond(bytes == null ? before.getBytesPerSecond() : bytes)
+                    .build();
+            if (!quota.equals(before)) {
+                await(admin.setQuota(name, quota));
+            }
+            print(
+                    Output.object()
+                            .put("keys_per_second", quota.getKeysPerSecond())
+                            .put("bytes_per_second", quota.getBytesPerSecond()),
+                    "Each server gives " + name + " " + limit(quota.getKeysPerSecond()) + " keys and "
+                            + limit(quota.getBytesPerSecond()) + " bytes a second.");
+        }
+
+        private static String limit(long perSecond) {
+            return perSecond == 0 ? "unlimited" : String.valueOf(perSecond);
+        }
+    }
+
+    @Command(name = "delete", description = "Delete a dataset and all its data. This can't be undone.")
+    static final class Delete extends AdminCommand {
+        @Parameters(paramLabel = "NAME", description = "The dataset.")
+        String name;
+
+        @Override
+        void run(Admin admin) {
+            await(admin.deleteDataset(name));
+            print(Output.object().put("deleted", name), "Deleted " + name + ".");
+        }
+    }
+
+    private static String readSchema(String fileOrJson) throws IOException {
+        return fileOrJson.stripLeading().startsWith("{")
+                ? fileOrJson
+                : Files.readString(Path.of(fileOrJson)).replaceFirst("^\uFEFF", "");
+    }
+}

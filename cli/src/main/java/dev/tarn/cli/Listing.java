@@ -1,0 +1,79 @@
+package dev.tarn.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** A named list of JSON objects, which also prints as a table of some of their fields. */
+final class Listing {
+    private final String name;
+    private final List<String> columns;
+    private final ArrayNode rows = Output.object().arrayNode();
+
+    Listing(String name, String... columns) {
+        this.name = name;
+        this.columns = List.of(columns);
+    }
+
+    void add(ObjectNode row) {
+        rows.add(row);
+    }
+
+    boolean isEmpty() {
+        return rows.isEmpty();
+    }
+
+    /** {@code {NAME: [rows]}} */
+    ObjectNode document() {
+        return Output.object().set(name, rows);
+    }
+
+    @Override
+    public String toString() {
+        if (isEmpty()) {
+            return "No " + name + ".";
+        }
+        List<List<String>> lines = new ArrayList<>();
+        lines.add(columns.stream().map(Listing::heading).toList());
+        rows.forEach(row ->
+                lines.add(columns.stream().map(column -> cell(row.path(column))).toList()));
+        return align(lines);
+    }
+
+    private String align(List<List<String>> lines) {
+        int[] widths = new int[columns.size()];
+        for (List<String> line : lines) {
+            for (int column = 0; column < widths.length; column++) {
+                widths[column] = Math.max(widths[column], line.get(column).length());
+            }
+        }
+        return lines.stream().map(line -> pad(line, widths)).collect(Collectors.joining("\n"));
+    }
+
+    private static String pad(List<String> cells, int[] widths) {
+        StringBuilder line = new StringBuilder();
+        for (int column = 0; column < widths.length; column++) {
+            line.append(Strings.padEnd(cells.get(column), widths[column] + 2, ' '));
+        }
+        return line.toString().stripTrailing();
+    }
+
+    private static String heading(String field) {
+        return field.replace('_', ' ').toUpperCase(Locale.ROOT);
+    }
+
+    private static String cell(JsonNode value) {
+        if (value.isBoolean()) {
+            return value.asBoolean() ? "yes" : "no";
+        }
+        String text = value.isArray()
+                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+                : value.asText("");
+        return text.isEmpty() ? "-" : text;
+    }
+}

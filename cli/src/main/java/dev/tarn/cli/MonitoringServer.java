@@ -1,0 +1,94 @@
+package dev.tarn.cli;
+
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+
+/** Serves a node's /metrics, /live and /ready. It starts before the node, which isn't ready until it says so. */
+final class MonitoringServer implements AutoCloseable {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final JvmGcMetrics collections = new JvmGcMetrics();
+    private final HttpServer http;
+    private volatile BooleanSupplier ready = () -> false;
+
+    MonitoringServer(NodeConfig node) {
+        http = bind(node);
+        registry.config().commonTags("node", node.name(), "role", node.role().toString(), "region", node.region());
+        collections.bindTo(registry);
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
+        // A thread each, so that a stalled caller doesn't make the node look dead.
+        http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        http.createContext("/", this::handle);
+        http.start();
+    }
+
+    MeterRegistry registry() {
+        return registry;
+    }
+
+    void setReadiness(BooleanSupplier ready) {
+        this.ready = ready;
+    }
+
+    @Override
+    public void close() {
+        http.stop(0);
+        collections.close();
+    }
+
+    private static HttpServer bind(NodeConfig node) {
+        try {
+            return HttpServer.create(new InetSocketAddress(node.listen(), node.metricsPort()), 0);
+        } catch (IOException e) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    node.name() + " can't listen on " + node.listen() + ":" + node.metricsPort() + ": " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            switch (exchange.getRequestURI().getPath()) {
+                case "/metrics" -> reply(exchange, HTTP_OK, registry.scrape());
+                case "/live" -> reply(exchange, HTTP_OK, "live\n");
+                case "/ready" -> {
+                    boolean isReady = ready.getAsBoolean();
+                    reply(exchange, isReady ? HTTP_OK : HTTP_UNAVAILABLE, isReady ? "ready\n" : "not ready\n");
+                }
+                case null, default -> reply(exchange, HTTP_NOT_FOUND, "Try /metrics, /live or /ready\n");
+            }
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, String text) throws IOException {
+        byte[] body = exchange.getRequestMethod().equals("HEAD") ? new byte[0] : text.getBytes(UTF_8);
+        exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+        exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

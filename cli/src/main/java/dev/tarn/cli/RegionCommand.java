@@ -1,0 +1,42 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Admin;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "region",
+        description = "Move clients away from a region, and back.",
+        subcommands = {RegionCommand.Drain.class, RegionCommand.Restore.class})
+final class RegionCommand {
+
+    abstract static class SetDrained extends AdminCommand {
+        @Parameters(paramLabel = "REGION", description = "A region of the cluster file.")
+        String target;
+
+        void setDrained(Admin admin, boolean drained) {
+            await(admin.setRegionDrained(target, drained));
+            print(
+                    Output.object().put("region", target).put("drained", drained),
+                    (drained ? "Drained " : "Restored ") + target + ".");
+        }
+    }
+
+    @Command(name = "drain", description = "Send a region's reads to the other regions. It keeps its data up to date.")
+    static final class Drain extends SetDrained {
+        @Override
+        void run(Admin admin) {
+            setDrained(admin, true);
+        }
+    }
+
+    @Command(name = "restore", description = "Let a drained region take reads again.")
+    static final class Restore extends SetDrained {
+        @Override
+        void run(Admin admin) {
+            setDrained(admin, false);
+        }
+    }
+}

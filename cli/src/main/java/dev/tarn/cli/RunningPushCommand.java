@@ -1,0 +1,82 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Admin;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Decides the fate of a push that is not yet a version. */
+abstract class RunningPushCommand extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Option(names = "--push", paramLabel = "ID", description = "Which one, if `tarn versions` lists several.")
+    @Nullable
+    String id;
+
+    final long choosePush(Admin admin, String kind, Predicate<Push> eligible) {
+        List<Long> ids = await(admin.describe(name)).getPushesList().stream()
+                .filter(push -> States.running(push) && eligible.test(push))
+                .map(Push::getId)
+                .filter(push -> id == null || DatasetReport.pushId(push).equals(id))
+                .toList();
+        if (ids.isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND, name + " has no " + kind + " push" + (id == null ? "" : " " + id));
+        }
+        if (ids.size() > 1) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    name + " has several " + kind + " pushes. Choose with --push among "
+                            + ids.stream().map(DatasetReport::pushId).toList());
+        }
+        return ids.getFirst();
+    }
+
+    @Command(name = "activate", description = "Serve a push that was held.")
+    static final class Activate extends RunningPushCommand {
+        private static final Duration TIMEOUT = Duration.ofHours(1);
+
+        @Override
+        void run(Admin admin) {
+            long pushId = choosePush(admin, "held", Push::getHeld);
+            await(admin.releasePush(name, pushId));
+            note("Waiting for the healthy regions to serve it...");
+            ClusterState state = await(admin.awaitState(seen -> !States.running(push(seen, pushId)), TIMEOUT));
+            Push push = push(state, pushId);
+            if (push.getStage() != Push.Stage.ACTIVATED) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT, "The push was aborted: " + push.getFailure().getMessage());
+            }
+            long version = push.getVersion();
+            await(admin.awaitServed(name, version, TIMEOUT));
+            print(Output.object().put("version", version), name + " serves version " + version + ".");
+        }
+
+        private Push push(ClusterState state, long pushId) {
+            return States.push(States.requireDataset(state, name, 0), pushId).orElse(Push.getDefaultInstance());
+        }
+    }
+
+    @Command(name = "abort", description = "Discard a push that is held or still running.")
+    static final class Abort extends RunningPushCommand {
+        @Override
+        void run(Admin admin) {
+            long pushId = choosePush(admin, "held or running", push -> true);
+            await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
+            String push = DatasetReport.pushId(pushId);
+            print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Admin;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code tarn server}, which change one server's part in the cluster. */
+abstract class ServerChange extends AdminCommand {
+    @Parameters(paramLabel = "NODE", description = "The server's name.")
+    String server;
+
+    final void setDrained(Admin admin, boolean drained) {
+        await(admin.setServerDrained(server, drained));
+        print(
+                Output.object().put("server", server).put("drained", drained),
+                (drained ? "Drained " : "Restored ") + server + ".");
+    }
+
+    @Command(name = "drain", description = "Move clients away from a server.")
+    static final class Drain extends ServerChange {
+        @Override
+        void run(Admin admin) {
+            setDrained(admin, true);
+        }
+    }
+
+    @Command(name = "restore", description = "Let a drained server take reads again.")
+    static final class Restore extends ServerChange {
+        @Override
+        void run(Admin admin) {
+            setDrained(admin, false);
+        }
+    }
+
+    @Command(name = "remove", description = "Take a server out for good. Its replicas are rebuilt elsewhere.")
+    static final class Remove extends ServerChange {
+        @Override
+        void run(Admin admin) {
+            await(admin.removeServer(server));
+            print(Output.object().put("removed", server), "Removed " + server + ".");
+        }
+    }
+}

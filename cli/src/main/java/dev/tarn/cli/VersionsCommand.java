@@ -1,0 +1,22 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Admin;
+import dev.tarn.proto.Dataset;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "versions", description = "List a dataset's kept versions, and its unfinished and failed pushes.")
+final class VersionsCommand extends AdminCommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Override
+    void run(Admin admin) {
+        Dataset dataset = await(admin.describe(name));
+        Listing versions = DatasetReport.versions(dataset);
+        Listing pushes = DatasetReport.pushes(dataset);
+        print(versions.document().setAll(pushes.document()), pushes.isEmpty() ? versions : versions + "\n\n" + pushes);
+    }
+}
