@@ -41,7 +41,11 @@ mkdir -p build/lib
 lock
 is_fresh && exit
 
-echo "Building Tarn. The first build downloads its libraries, and takes a few minutes."
+if [[ -f $STAMP ]]; then
+  echo "Rebuilding Tarn, as its sources have changed."
+else
+  echo "Building Tarn. The first build downloads its libraries, which can take a few minutes."
+fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
 rm -rf cli/target/lib

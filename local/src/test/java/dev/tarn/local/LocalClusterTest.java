@@ -1,0 +1,65 @@
+package dev.tarn.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void theDefaultLayoutHasThreeRegionsOnLoopback() {
+        ClusterConfig config = new Layout(Layout.DEFAULT_SERVERS, 9000).toConfig(dir);
+        assertThat(config.regions()).containsExactly("east", "central", "west");
+        assertThat(config.nodes()).hasSize(24).allSatisfy(node -> {
+            assertThat(node.listen()).isEqualTo("127.0.0.1");
+            assertThat(node.metricsPort()).isBetween(9000, 9999);
+        });
+        assertThat(config.nodes(Role.SERVER, "west"))
+                .extracting(NodeConfig::zone)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aBusyPortIsNamedAndNothingIsWritten() throws IOException {
+        Layout layout = Layout.onFreePorts(1);
+        try (ServerSocket taken = new ServerSocket(layout.firstPort() + 5, 1, InetAddress.getByName(Layout.HOST))) {
+            assertThatThrownBy(() -> LocalCluster.create(dir, layout))
+                    .hasMessageContaining("Port " + taken.getLocalPort() + ", which east-controller-1 needs");
+        }
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aReusedPidIsNeverSignalled() throws IOException {
+        LocalCluster cluster = LocalCluster.create(dir, Layout.onFreePorts(1));
+        Process stranger = new ProcessBuilder("sleep", "60").start();
+        try {
+            Files.writeString(dir.resolve("pids/east-server-1.pid"), stranger.pid() + "\n");
+            assertThat(cluster.node("east-server-1").isUp()).isFalse();
+            cluster.down();
+            assertThat(stranger.isAlive()).isTrue();
+        } finally {
+            stranger.destroy();
+        }
+    }
+
+    @Test
+    void anExistingClusterIsNeverReplaced() {
+        String id = LocalCluster.create(dir, Layout.onFreePorts(1)).config().id();
+        assertThatThrownBy(() -> LocalCluster.create(dir, Layout.onFreePorts(2)))
+                .hasMessageContaining("already holds a cluster");
+        assertThat(LocalCluster.open(dir).config().id()).isEqualTo(id);
+    }
+}

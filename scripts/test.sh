@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# What `./tarn test [--json] [CLASS...]` runs, once build/ is up to date for the end-to-end tests.
+set -euo pipefail
+shopt -s nullglob
+cd "$(dirname "$0")/.."
+
+json=false
+exec 3>&1
+if [[ ${1:-} == --json ]]; then
+  json=true
+  shift
+  exec >&2
+fi
+
+export MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}"
+# A module's tests may start a cluster, so modules run side by side only on a large machine.
+maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $(((($(nproc 2>/dev/null || echo 1) - 1) / 8) + 1)))
+status=0
+
+lint_scripts() {
+  if command -v shellcheck >/dev/null; then
+    shellcheck tarn .ci/run scripts/*.sh
+  else
+    echo "Skipping the check of shell scripts: shellcheck is not installed."
+  fi
+}
+
+test_everything() {
+  lint_scripts || status=1
+  "${maven[@]}" --quiet spotless:check || status=1
+  # Error Prone sees only what is compiled again.
+  rm -rf ./*/target/classes ./*/target/test-classes
+  "${maven[@]}" -Plint verify || status=1
+}
+
+test_classes() {
+  local class file modules='' unit=None end_to_end=None
+  for class; do
+    file=$(find ./*/src/test -name "${class%%#*}.java" -print -quit)
+    [[ -n $file ]] || { echo "tarn: there is no test class named $class" >&2 && exit 1; }
+    modules+=,${file%%/src/test/*}
+    if [[ $file == *IT.java ]]; then end_to_end+=,$class; else unit+=,$class; fi
+  done
+  "${maven[@]}" --quiet --projects "${modules#,}" --also-make "-Dtest=$unit" "-Dit.test=$end_to_end" \
+    -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false verify || status=1
+}
+
+# How often a pattern occurs in the JUnit reports.
+count() {
+  cat /dev/null ./*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -cE "^ *<$1[ />]" || true
+}
+
+rm -rf ./*/target/{surefire-reports,failsafe-reports,clusters}
+if (($# == 0)); then test_everything; else test_classes "$@"; fi
+
+failed=$(count '(failure|error)')
+skipped=$(count skipped)
+passed=$(($(count testcase) - failed - skipped))
+((passed > 0)) || status=1
+((status == 0 || failed > 0)) || echo "No test failed, but a linter or the build did, or no test ran: see above."
+if $json; then
+  ok=false
+  ((status != 0)) || ok=true
+  echo "{\"ok\":$ok,\"passed\":$passed,\"failed\":$failed,\"skipped\":$skipped}" >&3
+else
+  echo "$passed passed, $failed failed, $skipped skipped"
+fi
+exit $status
