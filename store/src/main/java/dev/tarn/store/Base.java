@@ -1,0 +1,250 @@
+package dev.tarn.store;
+
+import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.batch.BlockTotals;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of one push: the blocks of its batch log in a file, and once sealed, a hash index over them.
+ *
+ * <p>Any thread may call any method; appending, sealing and closing wait for each other. Keys are read through a
+ * {@link LookupBatch}. Damage is reported as CORRUPT; a failed write or a closed base as UNAVAILABLE.
+ */
+public final class Base implements AutoCloseable {
+    /** What {@link #scrub} returns once it has checked everything. */
+    public static final long SCRUBBED = -1;
+
+    private static final String BLOCKS = "blocks";
+    private static final String INDEX = "index";
+    private static final String INDEX_DRAFT = "index.tmp";
+
+    private final Path directory;
+    private final FrameFile blocks;
+    private volatile @Nullable SealedBase sealed;
+    private volatile boolean closed;
+
+    private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed) {
+        this.directory = directory;
+        this.blocks = blocks;
+        this.sealed = sealed;
+    }
+
+    /** Creates a base, or reopens one. If it was not sealed, it resumes after its last whole block. */
+    public static Base open(Path directory) {
+        if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
+            SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX));
+            return new Base(directory, sealed.blocks(), sealed);
+        }
+        FrameFile blocks = new FrameFile(directory.resolve(BLOCKS), 0);
+        blocks.recover((_, _) -> {});
+        Disk.delete(directory.resolve(INDEX_DRAFT));
+        return new Base(directory, blocks, null);
+    }
+
+    /** The first offset of the batch log that is not here. */
+    public long position() {
+        return blocks.to();
+    }
+
+    public boolean sealed() {
+        return sealed != null;
+    }
+
+    /**
+     * Appends the blocks in {@code [from, feed.to)}, all or none. Their contents are checked when the base is sealed.
+     *
+     * @return false if the range doesn't continue the position, or the base is sealed
+     */
+    public synchronized boolean append(long from, BaseFeed feed) {
+        checkOpen();
+        if (from != position() || sealed()) {
+            return false;
+        }
+        List<Frame> frames = new ArrayList<>();
+        long next = from;
+        for (OffsetBlock block : feed.getBlocksList()) {
+            if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
+                throw Failures.corrupt("The block at offset " + block.getOffset() + " is out of order");
+            }
+            frames.add(frame(next, block.getOffset() + 1, block.getBlock()));
+            next = block.getOffset() + 1;
+        }
+        if (next < feed.getTo()) {
+            frames.add(frame(next, feed.getTo(), ByteString.EMPTY));
+        }
+        blocks.append(frames);
+        return true;
+    }
+
+    /** The blocks from an offset on, until they pass {@code maxBytes}. With nothing new, {@code to} is {@code from}. */
+    public BaseFeed read(long from, int maxBytes) {
+        checkOpen();
+        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(from);
+        if (from >= position()) {
+            return feed.build();
+        }
+        try (FrameReader reader = blocks.readNear(from)) {
+            for (long bytes = 0; reader.hasNext() && (bytes == 0 || bytes < maxBytes); ) {
+                Frame frame = reader.next();
+                if (frame.to() > from) {
+                    addTo(feed, frame);
+                    bytes += frame.bytes().length;
+                }
+            }
+        }
+        return feed.build();
+    }
+
+    /**
+     * Indexes the blocks that the manifest counts, and makes the base durable and readable. Takes about as long as
+     * reading it. The position must have reached the partition's end offset.
+     *
+     * @throws BadPushException for a duplicate key, a malformed block, or totals that differ from the manifest's
+     */
+    public synchronized void seal(Manifest manifest, int partition) {
+        checkOpen();
+        if (sealed()) {
+            return;
+        }
+        PartitionManifest expected = manifest.getPartitions(partition);
+        Preconditions.checkState(position() >= expected.getEndOffset(), "%s lacks blocks", directory);
+        blocks.append(List.of()); // An empty partition has no file yet.
+        Path draft = directory.resolve(INDEX_DRAFT);
+        try {
+            ImmutableSet<Long> attempts = ImmutableSet.copyOf(manifest.getAttemptsList());
+            BaseIndexer.build(
+                    new CountedBlocks(blocks, expected.getEndOffset(), attempts), BlockTotals.of(expected), draft);
+            Disk.sync(blocks.path());
+            Disk.publish(draft, directory.resolve(INDEX));
+        } finally {
+            Disk.delete(draft);
+        }
+        sealed = SealedBase.open(blocks.path(), directory.resolve(INDEX));
+    }
+
+    /** Hands over each key and value of a sealed base, in the order of the batch log. */
+    public void forEach(BiConsumer<byte[], byte[]> action) {
+        SealedBase base = requireSealed();
+        new CountedBlocks(blocks, base.endOffset(), base.attempts()).forEach((block, _, _) -> block.forEach(action));
+    }
+
+    /**
+     * Checks about {@code maxBytes} of a sealed base, and throws CORRUPT on damage.
+     *
+     * @param cursor 0 at first, then what the last call returned
+     * @return the next cursor, or {@link #SCRUBBED}
+     */
+    public long scrub(long cursor, int maxBytes) {
+        BaseSlots slots = requireSealed().slots();
+        if (cursor < position()) {
+            return read(cursor, maxBytes).getTo();
+        }
+        long first = cursor - position();
+        long end = Math.min(slots.count(), first + 1 + maxBytes / BaseSlots.SLOT_BYTES);
+        useMappings(() -> {
+            for (long slot = first; slot < end; slot++) {
+                if (!slots.intact(slot)) {
+                    throw Failures.damaged(directory.resolve(INDEX));
+                }
+            }
+        });
+        return end == slots.count() ? SCRUBBED : position() + end;
+    }
+
+    /** Brings up to {@code maxBytes} of a sealed base into memory, the index first. */
+    public void warm(long maxBytes) {
+        SealedBase base = requireSealed();
+        long indexBytes = Math.min(maxBytes, base.index().memory().byteSize());
+        useMappings(() -> {
+            base.index().load(indexBytes);
+            base.data().load(Math.min(maxBytes - indexBytes, blocks.size()));
+        });
+    }
+
+    public long diskBytes() {
+        SealedBase base = sealed;
+        return blocks.size() + (base == null ? 0 : base.index().memory().byteSize());
+    }
+
+    /** Look-ups that are under way end as CLOSED. */
+    @Override
+    public synchronized void close() {
+        SealedBase base = sealed;
+        if (!closed) {
+            closed = true;
+            if (base != null) {
+                base.close();
+            }
+        }
+    }
+
+    /** Closes the base and removes its directory. */
+    public void delete() {
+        close();
+        // Without its index, what a crash leaves behind is merely an unfinished base.
+        Disk.delete(directory.resolve(INDEX));
+        Disk.delete(directory);
+    }
+
+    @Nullable
+    SealedBase readable() {
+        return sealed;
+    }
+
+    private void useMappings(Runnable action) {
+        SealedBase base = requireSealed();
+        if (Disk.size(blocks.path()) + Disk.size(directory.resolve(INDEX))
+                < blocks.size() + base.index().memory().byteSize()) {
+            checkOpen();
+            throw Failures.damaged(directory);
+        }
+        try {
+            action.run();
+        } catch (IllegalStateException _) {
+            throw Failures.closed(directory);
+        }
+    }
+
+    private SealedBase requireSealed() {
+        checkOpen();
+        SealedBase base = sealed;
+        if (base == null) {
+            throw new IllegalStateException(directory + " is not sealed");
+        }
+        return base;
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw Failures.closed(directory);
+        }
+    }
+
+    /** A block lies at its frame's last offset. A frame without a payload covers a gap in the log. */
+    private static Frame frame(long from, long to, ByteString block) {
+        byte[] bytes = new byte[Frame.HEADER_BYTES + block.size()];
+        block.copyTo(ByteBuffer.wrap(bytes, Frame.HEADER_BYTES, block.size()));
+        return Frame.stamp(bytes, from, to);
+    }
+
+    private static void addTo(BaseFeed.Builder feed, Frame frame) {
+        feed.setTo(frame.to());
+        if (frame.payloadBytes() > 0) {
+            feed.addBlocksBuilder()
+                    .setOffset(frame.to() - 1)
+                    .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tarn.store;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/**
+ * A base's hash table, probed linearly. A slot is two words: the entry's place (39 bits of position, 25 of size; 0 if
+ * empty), then the high half of the key's hash beside a check of the slot and its number. Empty slots are checked too,
+ * so damage can't pass for a missing key.
+ */
+final class BaseSlots {
+    static final int SLOT_BYTES = 16;
+    /** What {@link #find} returns on reaching an empty slot. */
+    static final long NONE = -1;
+    /** What {@link #find} returns on reaching a damaged slot. */
+    static final long DAMAGED = -2;
+
+    private static final int SIZE_BITS = 25;
+    static final long MAX_DATA_BYTES = 1L << (Long.SIZE - SIZE_BITS);
+    static final long MAX_KEYS = 1L << 30;
+
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private final MemorySegment memory;
+    private final long count;
+
+    BaseSlots(MemorySegment memory) {
+        this.memory = memory;
+        this.count = memory.byteSize() / SLOT_BYTES;
+    }
+
+    /** Half of the slots stay empty, so that most probes end in their first cache line. */
+    static long bytesFor(long keys) {
+        return (keys * 2 + 1) * SLOT_BYTES;
+    }
+
+    static long position(long place) {
+        return place >>> SIZE_BITS;
+    }
+
+    static int size(long place) {
+        return (int) place & ((1 << SIZE_BITS) - 1);
+    }
+
+    long count() {
+        return count;
+    }
+
+    long home(long hash) {
+        return (hash & 0xFFFFFFFFL) * count >>> 32;
+    }
+
+    long next(long slot) {
+        return slot + 1 == count ? 0 : slot + 1;
+    }
+
+    long place(long slot) {
+        return memory.get(WORD, slot * SLOT_BYTES);
+    }
+
+    /** The first slot from {@code start} on that may hold the key, else NONE or DAMAGED. */
+    long find(long hash, long start) {
+        for (long slot = start; ; slot = next(slot)) {
+            long place = place(slot);
+            long guard = guard(slot);
+            if (guard != guard(slot, place, guard)) {
+                return DAMAGED;
+            }
+            if (place == 0) {
+                return NONE;
+            }
+            if ((guard ^ hash) >>> 32 == 0) {
+                return slot;
+            }
+        }
+    }
+
+    boolean intact(long slot) {
+        long guard = guard(slot);
+        return guard == guard(slot, place(slot), guard);
+    }
+
+    void clear() {
+        for (long slot = 0; slot < count; slot++) {
+            set(slot, 0, 0);
+        }
+    }
+
+    void insert(long hash, long position, int size) {
+        long slot = home(hash);
+        while (place(slot) != 0) {
+            slot = next(slot);
+        }
+        set(slot, position << SIZE_BITS | size, hash);
+    }
+
+    private void set(long slot, long place, long hash) {
+        memory.set(WORD, slot * SLOT_BYTES, place);
+        memory.set(WORD, slot * SLOT_BYTES + Long.BYTES, guard(slot, place, hash));
+    }
+
+    private long guard(long slot) {
+        return memory.get(WORD, slot * SLOT_BYTES + Long.BYTES);
+    }
+
+    /** The check's lowest bit is set, so a zeroed slot is never valid. */
+    private static long guard(long slot, long place, long hash) {
+        long tag = hash & 0xFFFFFFFF00000000L;
+        long mixed = place * 0x9E3779B97F4A7C15L + (tag | slot) * 0xD6E8FEB86659FD93L;
+        return tag | (mixed ^ mixed >>> 32) * 0xBF58476D1CE4E5B9L >>> 32 | 1;
+    }
+}

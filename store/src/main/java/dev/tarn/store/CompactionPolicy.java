@@ -1,0 +1,73 @@
+package dev.tarn.store;
+
+import java.util.List;
+
+/**
+ * Decides when a segment ends, and which to compact.
+ *
+ * <p>Compaction starts once the disk holds twice the live bytes, and takes the segment with the most garbage. That one
+ * is about half dead at least, so a byte freed costs about a byte copied. A segment holds at most an eighth of the live
+ * bytes, which bounds both the garbage in the open segment and the extra disk that a step needs.
+ */
+record CompactionPolicy(int maxSegmentBytes) {
+    /** Stores and segments below this size aren't worth the work. */
+    private static final int SMALL_BYTES = 256 << 10;
+
+    private static final double MIN_GARBAGE_SHARE = 0.4;
+
+    long segmentBytes(long liveBytes) {
+        return Math.clamp(liveBytes / 8, smallBytes(), maxSegmentBytes);
+    }
+
+    /** The bytes of entries at which compaction ends a chunk. */
+    int chunkBytes() {
+        return Math.max(1, smallBytes() / 2);
+    }
+
+    /** The neighbouring segments to merge next, or none. The last segment is still open, and never among them. */
+    List<Segment> choose(StreamTable table) {
+        if (table.diskBytes() <= 2 * table.liveBytes() + smallBytes()) {
+            return List.of();
+        }
+        List<Segment> closed = table.segments().subList(0, table.segments().size() - 1);
+        int best = -1;
+        double bestShare = MIN_GARBAGE_SHARE;
+        for (int i = 0; i < closed.size(); i++) {
+            double share = (double) garbage(closed.get(i)) / closed.get(i).file.size();
+            if (share > bestShare) {
+                best = i;
+                bestShare = share;
+            }
+        }
+        return best < 0 ? List.of() : widen(closed, best, segmentBytes(table.liveBytes()));
+    }
+
+    /** Takes in neighbours while the run frees as much as it copies, so that small segments don't pile up. */
+    private List<Segment> widen(List<Segment> closed, int seed, long maxLiveBytes) {
+        int first = seed;
+        int end = seed + 1;
+        while (first > 0 && pays(closed.subList(first - 1, end), maxLiveBytes)) {
+            first--;
+        }
+        while (end < closed.size() && pays(closed.subList(first, end + 1), maxLiveBytes)) {
+            end++;
+        }
+        return closed.subList(first, end);
+    }
+
+    private boolean pays(List<Segment> run, long maxLiveBytes) {
+        long live = run.stream().mapToLong(segment -> segment.liveBytes).sum();
+        long size = run.stream().mapToLong(segment -> segment.file.size()).sum();
+        return live <= maxLiveBytes && 2 * live <= size;
+    }
+
+    /** Leaves out the headers that compaction would write again, so that its own output is never chosen. */
+    private long garbage(Segment segment) {
+        long headers = (segment.liveBytes / chunkBytes() + 1) * FeedChunk.HEADER_BYTES;
+        return segment.file.size() - segment.liveBytes - headers;
+    }
+
+    private int smallBytes() {
+        return Math.min(SMALL_BYTES, maxSegmentBytes);
+    }
+}

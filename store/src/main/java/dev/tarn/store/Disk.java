@@ -1,0 +1,74 @@
+package dev.tarn.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations that fail with a TarnException. */
+final class Disk {
+    /** The JDK keeps, per thread, a direct buffer as large as its largest write. */
+    private static final int WRITE_BYTES = 1 << 20;
+
+    private Disk() {}
+
+    /** Creates the directory if need be, and returns its files by name. */
+    static List<Path> openDirectory(Path directory) {
+        try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+            return files.sorted().toList();
+        } catch (IOException e) {
+            throw Failures.io("open", directory, e);
+        }
+    }
+
+    static long size(Path file) {
+        try {
+            return Files.exists(file) ? Files.size(file) : 0;
+        } catch (IOException e) {
+            throw Failures.io("read", file, e);
+        }
+    }
+
+    static void write(FileChannel channel, ByteBuffer bytes) throws IOException {
+        for (int end = bytes.limit(); bytes.position() < end; ) {
+            channel.write(bytes.limit(Math.min(end, bytes.position() + WRITE_BYTES)));
+        }
+    }
+
+    static void sync(Path path) {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw Failures.io("sync", path, e);
+        }
+    }
+
+    /** After a power loss the target is either missing or whole. */
+    static void publish(Path draft, Path target) {
+        sync(draft);
+        try {
+            Files.move(draft, target, ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw Failures.io("rename", draft, e);
+        }
+        sync(target.resolveSibling("."));
+    }
+
+    /** Deletes a file, or a directory with all in it, if it is there. */
+    static void delete(Path path) {
+        try {
+            if (Files.exists(path)) {
+                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw Failures.io("delete", path, e);
+        }
+    }
+}

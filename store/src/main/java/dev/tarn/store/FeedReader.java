@@ -1,0 +1,61 @@
+package dev.tarn.store;
+
+import java.util.List;
+
+/** Makes one feed chunk out of stored ones. It may start anywhere, and ends where a stored chunk does. */
+final class FeedReader {
+    private final FeedChunkBuilder chunk;
+    private final long firstWanted;
+    private final int maxBytes;
+    private StreamState end;
+    private long bytesRead;
+
+    private FeedReader(long from, long trim, int maxBytes) {
+        this.chunk = new FeedChunkBuilder(from);
+        this.firstWanted = Math.max(from, trim);
+        this.maxBytes = Math.max(1, maxBytes);
+        this.end = StreamState.START.trimmedTo(trim);
+    }
+
+    /** The segments must reach the state's position, and {@code from} be below it. */
+    static FeedChunk read(List<Segment> segments, StreamState state, long from, int maxBytes) {
+        if (state.trim() == state.position()) {
+            return new FeedChunkBuilder(from).finish(state);
+        }
+        FeedReader reader = new FeedReader(from, state.trim(), maxBytes);
+        int first = segments.size() - 1;
+        while (segments.get(first).from > reader.firstWanted) {
+            first--;
+        }
+        for (int i = first; i < segments.size() && reader.wantsMore(state); i++) {
+            reader.read(segments.get(i), state);
+        }
+        return reader.chunk.finish(reader.end);
+    }
+
+    private boolean wantsMore(StreamState state) {
+        return bytesRead < maxBytes && end.position() < state.position();
+    }
+
+    private void read(Segment segment, StreamState state) {
+        try (FrameReader reader = segment.file.readNear(firstWanted)) {
+            while (reader.hasNext() && wantsMore(state)) {
+                FeedChunk stored = new FeedChunk(reader.next());
+                if (stored.to() > firstWanted) {
+                    add(stored);
+                }
+            }
+        }
+    }
+
+    private void add(FeedChunk stored) {
+        byte[] bytes = stored.bytes();
+        stored.visit((start, size) -> {
+            if (StreamLayout.offset(bytes, start) >= firstWanted) {
+                chunk.copy(bytes, start, size);
+            }
+        });
+        end = end.then(stored.end());
+        bytesRead += bytes.length;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tarn.store;
+
+import dev.tarn.protocol.batch.Crc;
+import dev.tarn.protocol.batch.LittleEndian;
+
+/**
+ * The unit of appending: {@code crc32c:4 format:4 size:4 payloadCrc32c:4 from:8 to:8}, then a payload that stands for
+ * the log offsets {@code [from, to)}.
+ */
+record Frame(byte[] bytes) {
+    static final int HEADER_BYTES = 32;
+
+    private static final int FORMAT = 1;
+    private static final int FORMAT_AT = 4;
+    private static final int SIZE_AT = 8;
+    private static final int PAYLOAD_CRC_AT = 12;
+    private static final int FROM_AT = 16;
+    private static final int TO_AT = 24;
+
+    /** Fills in the header, for which the array has left room. */
+    static Frame stamp(byte[] bytes, long from, long to) {
+        LittleEndian.putInt(bytes, FORMAT_AT, FORMAT);
+        LittleEndian.putInt(bytes, SIZE_AT, bytes.length);
+        LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc(bytes));
+        LittleEndian.putLong(bytes, FROM_AT, from);
+        LittleEndian.putLong(bytes, TO_AT, to);
+        Crc.stamp(bytes, 0, HEADER_BYTES);
+        return new Frame(bytes);
+    }
+
+    /** The frame's size, or -1 if the header is damaged. An intact header of another format is refused. */
+    static int statedSize(byte[] header) {
+        if (header.length < HEADER_BYTES || !Crc.matches(header, 0, HEADER_BYTES)) {
+            return -1;
+        }
+        int format = LittleEndian.getInt(header, FORMAT_AT);
+        if (format != FORMAT) {
+            throw Failures.corrupt("Store format " + format + " is unknown to this release, which reads " + FORMAT);
+        }
+        int size = LittleEndian.getInt(header, SIZE_AT);
+        return size >= HEADER_BYTES ? size : -1;
+    }
+
+    boolean intact() {
+        return statedSize(bytes) == bytes.length && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes);
+    }
+
+    long from() {
+        return LittleEndian.getLong(bytes, FROM_AT);
+    }
+
+    long to() {
+        return LittleEndian.getLong(bytes, TO_AT);
+    }
+
+    int payloadBytes() {
+        return bytes.length - HEADER_BYTES;
+    }
+
+    private static int payloadCrc(byte[] bytes) {
+        return Crc.of(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tarn.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file of frames that cover consecutive log offsets. One thread appends while any reads. It is opened for each
+ * operation, so an idle store holds no descriptor and an interrupt harms only its own thread.
+ */
+final class FrameFile {
+    private static final Logger LOG = LoggerFactory.getLogger(FrameFile.class);
+
+    private final Path path;
+    private final FrameDirectory directory;
+    // Written in this order, so that whoever sees an offset sees its bytes.
+    private volatile long size;
+    private volatile long to;
+
+    /** An empty file, created by the first append. */
+    FrameFile(Path path, long from) {
+        this(path, new FrameDirectory(), 0, from);
+    }
+
+    FrameFile(Path path, FrameDirectory directory, long size, long to) {
+        this.path = path;
+        this.directory = directory;
+        this.size = size;
+        this.to = to;
+    }
+
+    /** Takes in what is on disk, showing each frame with its position, and cuts off all from the first damaged one. */
+    void recover(ObjLongConsumer<Frame> visitor) {
+        long found = Disk.size(path);
+        if (found == 0) {
+            return;
+        }
+        try (FrameReader reader = new FrameReader(path, 0, found)) {
+            for (Frame frame = reader.nextIfIntact();
+                    frame != null && frame.from() == to;
+                    frame = reader.nextIfIntact()) {
+                visitor.accept(frame, size);
+                admit(frame);
+            }
+        }
+        if (size < found) {
+            LOG.warn("{} is torn or damaged at byte {} of {}; resuming from offset {}", path, size, found, to);
+            try (FileChannel channel = FileChannel.open(path, WRITE)) {
+                channel.truncate(size).force(true);
+            } catch (IOException e) {
+                throw Failures.io("truncate", path, e);
+            }
+        }
+    }
+
+    /** Appends all of the frames or none, without syncing. */
+    void append(List<Frame> frames) {
+        try (FileChannel channel = size == 0 ? FileChannel.open(path, WRITE, CREATE) : FileChannel.open(path, WRITE)) {
+            if (channel.size() < size) {
+                throw Failures.damaged(path);
+            }
+            writeOrUndo(channel.position(size), frames);
+        } catch (IOException e) {
+            throw Failures.io("write", path, e);
+        }
+        frames.forEach(this::admit);
+    }
+
+    /** Starts at the frame that covers the offset, or a little before it. */
+    FrameReader readNear(long offset) {
+        long start = directory.floor(offset);
+        return new FrameReader(path, start, size);
+    }
+
+    /** This file, once it has been renamed. */
+    FrameFile movedTo(Path target) {
+        return new FrameFile(target, directory, size, to);
+    }
+
+    Path path() {
+        return path;
+    }
+
+    FrameDirectory directory() {
+        return directory;
+    }
+
+    long size() {
+        return size;
+    }
+
+    long to() {
+        return to;
+    }
+
+    private void writeOrUndo(FileChannel channel, List<Frame> frames) throws IOException {
+        try {
+            for (Frame frame : frames) {
+                Disk.write(channel, ByteBuffer.wrap(frame.bytes()));
+            }
+        } catch (IOException e) {
+            channel.truncate(size);
+            throw e;
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.
+    private void admit(Frame frame) {
+        long position = size;
+        size = position + frame.bytes().length;
+        directory.add(frame.from(), position);
+        to = frame.to();
+    }
+}

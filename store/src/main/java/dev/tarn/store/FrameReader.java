@@ -1,0 +1,79 @@
+package dev.tarn.store;
+
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a range of a file frame by frame. It bypasses the mapping, so that the kernel reads ahead. */
+final class FrameReader implements AutoCloseable {
+    private static final int BUFFER_BYTES = 32 << 10;
+
+    private final Path path;
+    private final long end;
+    private final InputStream in;
+    private long position;
+
+    FrameReader(Path path, long start, long end) {
+        this.path = path;
+        this.position = start;
+        this.end = end;
+        try {
+            FileInputStream file = new FileInputStream(path.toFile());
+            in = new BufferedInputStream(file, Math.clamp(end - start, 1, BUFFER_BYTES));
+            file.getChannel().position(start);
+        } catch (IOException e) {
+            throw Files.exists(path) ? Failures.io("read", path, e) : Failures.corrupt(path + " is missing");
+        }
+    }
+
+    /** Where the next frame starts. */
+    long position() {
+        return position;
+    }
+
+    boolean hasNext() {
+        return position < end;
+    }
+
+    Frame next() {
+        Frame frame = nextIfIntact();
+        if (frame == null) {
+            throw Failures.damaged(path);
+        }
+        return frame;
+    }
+
+    @Nullable
+    Frame nextIfIntact() {
+        try {
+            byte[] header = in.readNBytes(Frame.HEADER_BYTES);
+            int size = Frame.statedSize(header);
+            if (size < 0 || size > end - position) {
+                return null;
+            }
+            Frame frame = new Frame(Arrays.copyOf(header, size));
+            int read = in.readNBytes(frame.bytes(), header.length, frame.payloadBytes());
+            if (read < frame.payloadBytes() || !frame.intact()) {
+                return null;
+            }
+            position += size;
+            return frame;
+        } catch (IOException e) {
+            throw Failures.io("read", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            in.close();
+        } catch (IOException e) {
+            throw Failures.io("close", path, e);
+        }
+    }
+}

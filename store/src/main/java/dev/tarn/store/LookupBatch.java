@@ -1,0 +1,273 @@
+package dev.tarn.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.tarn.protocol.batch.Crc;
+import dev.tarn.protocol.batch.EntryLayout;
+import dev.tarn.store.Probe.Stop;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads keys of any partitions: a key's last stream entry at or above the cut, else its value in the base. One per
+ * thread, reused; it allocates only to grow.
+ *
+ * <p>{@link #clear}, {@link #add} each key, {@link #run}, then {@link #read} each. Every stage is a tight loop over all
+ * keys, so that their cache misses overlap. A stream position that was seen before {@code run} holds for the answers.
+ *
+ * <p>To keep cold reads off an event loop, call {@link #locate} in place of {@code run}: it touches only indexes. Then
+ * read the keys that are {@link #isResident resident}, and {@link #startLoading} the others for another thread.
+ */
+public final class LookupBatch {
+    public enum Result {
+        FOUND,
+        /** Never written, or deleted. */
+        ABSENT,
+        /** The stream answered with a {@link StreamEntry.Kind#COMPOSED} entry. */
+        COMPOSED,
+        CORRUPT,
+        /** A store is closed, the base is not sealed, or the stream is trimmed past the cut. */
+        CLOSED
+    }
+
+    private static final int CACHE_LINE_BYTES = 64;
+    /** Past this much of an entry, the processor's own prefetcher has caught on. */
+    private static final int TOUCH_BYTES = 320;
+
+    private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
+    private Probe[] probes = {};
+    private int count;
+    private byte[] buffer = {};
+    private int valueStart;
+    private int valueLength;
+    private long streamOffset;
+
+    /** Keeps the compiler from dropping the loads that stand in for prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    public void clear() {
+        for (int i = 0; i < count; i++) {
+            probes[i].release();
+        }
+        count = 0;
+        if (buffer.length > KEPT_BUFFER_BYTES) {
+            buffer = new byte[0];
+        }
+    }
+
+    /**
+     * Adds a key, whose bytes must not change until it has been read.
+     *
+     * @param hash its {@code KeyHash}
+     * @param base null for a version without one
+     * @return its number in the batch
+     */
+    public int add(
+            byte[] keyBytes, int start, int length, long hash, StreamStore stream, @Nullable Base base, long cut) {
+        if (count == probes.length) {
+            probes = Arrays.copyOf(probes, Math.max(1, count * 2));
+            for (int i = count; i < probes.length; i++) {
+                probes[i] = new Probe();
+            }
+        }
+        probes[count].set(keyBytes, start, length, hash, stream, base, cut);
+        return count++;
+    }
+
+    public void run() {
+        locate();
+        touch();
+    }
+
+    /** Finds where each key's entry lies, from the indexes alone. */
+    public void locate() {
+        long sum = 0;
+        try {
+            for (int i = 0; i < count; i++) {
+                sum += probes[i].touchIndexes();
+            }
+        } catch (IllegalStateException | InternalError _) {
+            // The key that is affected fails again below.
+        }
+        touched = sum;
+        for (int i = 0; i < count; i++) {
+            start(probes[i]);
+        }
+    }
+
+    /** Pulls the start of each located entry into the processor's cache. Waits for the disk if one is cold. */
+    public void touch() {
+        long sum = 0;
+        try {
+            for (int i = 0; i < count; i++) {
+                Probe probe = probes[i];
+                if (probe.atEntry()) {
+                    sum += touch(probe.mapping().memory(), probe.position, Math.min(probe.size, TOUCH_BYTES));
+                }
+            }
+        } catch (IllegalStateException | InternalError _) {
+            // The key that is affected fails again when it is read.
+        }
+        touched = sum;
+    }
+
+    /** About how many bytes reading a located key will touch; 0 if the indexes have settled it. */
+    public int locatedBytes(int key) {
+        return probes[key].atEntry() ? probes[key].size : 0;
+    }
+
+    /** Whether a located key can be read without the disk. Costs a system call. */
+    public boolean isResident(int key) {
+        Probe probe = probes[key];
+        try {
+            return !probe.atEntry() || probe.mapping().isResident(probe.position, probe.size);
+        } catch (IllegalStateException _) {
+            return false;
+        }
+    }
+
+    /** Starts one disk read for a located key's whole entry, where reading it cold would take one for each page. */
+    public void startLoading(int key) {
+        Probe probe = probes[key];
+        if (probe.atEntry()) {
+            probe.mapping().startLoading(probe.position, probe.size);
+        }
+    }
+
+    /**
+     * Copies a located key's entry into the {@link #buffer} and checks it there, so that nothing that happens to the
+     * file afterwards matters. The accessors below describe it until the next read.
+     */
+    public Result read(int key) {
+        Probe probe = probes[key];
+        streamOffset = -1;
+        valueLength = 0;
+        while (probe.atEntry()) {
+            try {
+                Result result = probe.stop == Stop.STREAM_ENTRY ? readStreamEntry(probe) : readBaseEntry(probe);
+                if (result != null) {
+                    return result;
+                }
+                probe.resume();
+            } catch (IllegalStateException _) {
+                retryIfMoved(probe);
+            } catch (InternalError _) {
+                return Result.CORRUPT;
+            }
+        }
+        return switch (probe.stop) {
+            case ABSENT -> Result.ABSENT;
+            case CLOSED -> Result.CLOSED;
+            default -> Result.CORRUPT;
+        };
+    }
+
+    public byte[] buffer() {
+        return buffer;
+    }
+
+    public int valueStart() {
+        return valueStart;
+    }
+
+    public int valueLength() {
+        return valueLength;
+    }
+
+    /** A copy of the value. */
+    public byte[] value() {
+        return Arrays.copyOfRange(buffer, valueStart, valueStart + valueLength);
+    }
+
+    /** The offset of the stream entry that answered, deletes too, or -1 if none did. */
+    public long streamOffset() {
+        return streamOffset;
+    }
+
+    private static long touch(MemorySegment memory, long position, int length) {
+        long sum = memory.get(JAVA_BYTE, position + length - 1);
+        for (int at = 0; at < length; at += CACHE_LINE_BYTES) {
+            sum += memory.get(JAVA_BYTE, position + at);
+        }
+        return sum;
+    }
+
+    private static void start(Probe probe) {
+        try {
+            probe.start();
+        } catch (IllegalStateException _) {
+            probe.stop = Stop.CLOSED;
+        } catch (InternalError _) {
+            probe.stop = Stop.CORRUPT;
+        }
+    }
+
+    /** A mapping was closed. If it was a segment that compaction replaced, the entry is now elsewhere. */
+    private static void retryIfMoved(Probe probe) {
+        if (probe.stop == Stop.STREAM_ENTRY) {
+            start(probe);
+        } else {
+            probe.stop = Stop.CLOSED;
+        }
+    }
+
+    /** Null if the entry is another key's. */
+    private @Nullable Result readBaseEntry(Probe probe) {
+        if (!fetch(probe, EntryLayout.BASE)) {
+            return Result.CORRUPT;
+        }
+        return accept(probe, EntryLayout.BASE) ? Result.FOUND : null;
+    }
+
+    /** Null if the entry is another key's, or below the cut. */
+    private @Nullable Result readStreamEntry(Probe probe) {
+        if (!fetch(probe, StreamLayout.ENTRY)) {
+            return Result.CORRUPT;
+        }
+        long offset = StreamLayout.offset(buffer, 0);
+        if (offset < probe.cut || !accept(probe, StreamLayout.ENTRY)) {
+            return null;
+        }
+        streamOffset = offset;
+        return switch (StreamLayout.kind(buffer, 0)) {
+            case StreamLayout.PUT -> Result.FOUND;
+            case StreamLayout.DELETE -> Result.ABSENT;
+            default -> Result.COMPOSED;
+        };
+    }
+
+    private boolean fetch(Probe probe, EntryLayout layout) {
+        if (probe.size < layout.headerBytes()) {
+            return false;
+        }
+        copy(probe, probe.size);
+        int size = layout.statedSize(buffer, 0, probe.fileBytes - probe.position);
+        if (size > probe.size) {
+            copy(probe, size); // The index already held the size of the key's next entry.
+        }
+        return size >= 0 && Crc.matches(buffer, 0, size);
+    }
+
+    private void copy(Probe probe, int size) {
+        if (buffer.length < size) {
+            buffer = new byte[Math.max(size, Math.min(buffer.length * 2, KEPT_BUFFER_BYTES))];
+        }
+        // A copy from a file that was cut short fails late. It must not leave the last entry looking valid.
+        buffer[0] ^= 1;
+        probe.mapping().copy(probe.position, buffer, 0, size);
+    }
+
+    private boolean accept(Probe probe, EntryLayout layout) {
+        int keyEnd = layout.headerBytes() + EntryLayout.keyLength(buffer, 0);
+        int wantedEnd = probe.keyStart + probe.keyLength;
+        if (!Arrays.equals(buffer, layout.headerBytes(), keyEnd, probe.keyBytes(), probe.keyStart, wantedEnd)) {
+            return false;
+        }
+        valueStart = keyEnd;
+        valueLength = EntryLayout.valueLength(buffer, 0);
+        return true;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tarn.store;
+
+import java.util.List;
+
+/**
+ * Copies the live entries of neighbouring segments into one file, in offset order. Its chunks end where chunks of the
+ * source did, so their epochs and clocks stay exact.
+ */
+final class SegmentMerger {
+    private final StreamTable table;
+    private final FrameFile target;
+    private final long trim;
+    private final int chunkBytes;
+    private FeedChunkBuilder chunk;
+    private StreamState end;
+    private long completeAt;
+
+    SegmentMerger(StreamTable table, FrameFile target, long trim, int chunkBytes) {
+        this.table = table;
+        this.target = target;
+        this.trim = trim;
+        this.chunkBytes = chunkBytes;
+        this.chunk = new FeedChunkBuilder(target.to());
+        this.end = StreamState.START;
+    }
+
+    void merge(List<Segment> run) {
+        for (Segment segment : run) {
+            try (FrameReader reader = segment.file.readNear(segment.from)) {
+                while (reader.hasNext()) {
+                    add(new FeedChunk(reader.next()));
+                }
+            }
+        }
+        if (end.position() > target.to()) {
+            flush();
+        }
+    }
+
+    private void add(FeedChunk source) {
+        byte[] bytes = source.bytes();
+        StreamIndex index = table.index();
+        source.visit((start, size) -> {
+            long offset = StreamLayout.offset(bytes, start);
+            if (offset >= trim) {
+                long latest = index.offset(index.slotOf(bytes, start));
+                if (latest == offset) {
+                    chunk.copy(bytes, start, size);
+                } else {
+                    completeAt = Math.max(completeAt, latest + 1);
+                }
+            }
+        });
+        end = end.then(source.end());
+        if (chunk.size() - FeedChunk.HEADER_BYTES >= chunkBytes) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        StreamState marks = new StreamState(end.position(), end.epoch(), 0, trim, completeAt);
+        target.append(List.of(chunk.finish(end.then(marks)).frame()));
+        chunk = new FeedChunkBuilder(end.position());
+    }
+}
