@@ -116,7 +116,7 @@ public final class ControlFold {
         String region = decision.getRegion();
         RegionRules.checkTerm(state, region, decision.getTerm());
         switch (decision.getActionCase()) {
-            case HEARTBEAT -> RegionRules.heartbeat(state, region, decision.getHeartbeat());
+            case HEARTBEAT -> RegionRules.heartbeat(state, region, decision.getHeartbeat(), decision.getRoomBytes());
             case PROGRESS -> RegionRules.progress(state, region, decision.getProgress());
             case UPDATE_SERVERS -> RegionRules.updateServers(state, region, decision.getUpdateServers());
             case PLACE -> DatasetRules.place(state, region, decision.getPlace());

@@ -8,6 +8,8 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.time.Instant;
 import java.util.List;
 
@@ -24,6 +26,7 @@ final class PushRules {
             return;
         }
         DatasetRules.checkNewId(state, begin.getPushId());
+        checkRoom(state, begin.getExpectedBytes());
         long asOfMs = asOfMs(dataset, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
@@ -37,6 +40,18 @@ final class PushRules {
                 .addAllCut(cut)
                 .setAsOfMs(asOfMs)
                 .setTouchedOffset(offset));
+    }
+
+    private static void checkRoom(ClusterState.Builder state, long bytes) {
+        for (String region : States.healthyRegions(state)) {
+            long room = state.getRegionsOrThrow(region).getRoomBytes();
+            if (room > 0 && bytes > room) {
+                throw new TarnException(
+                        ErrorCode.TOO_LARGE,
+                        "The push needs about " + bytes + " bytes, but the servers of region " + region
+                                + " have room for " + room + ". Add servers or free some disk space");
+            }
+        }
     }
 
     private static long asOfMs(Dataset.Builder dataset, BeginPush begin) {

@@ -39,13 +39,14 @@ final class RegionRules {
         }
     }
 
-    static void heartbeat(ClusterState.Builder state, String name, RegionProgress progress) {
+    static void heartbeat(ClusterState.Builder state, String name, RegionProgress progress, long roomBytes) {
         long count = state.getHeartbeats() + 1;
         state.setHeartbeats(count);
         state.putRegions(
                 name,
                 region(state, name).toBuilder()
                         .setLastHeartbeat(count)
+                        .setRoomBytes(roomBytes)
                         .setProgress(progress)
                         .build());
     }

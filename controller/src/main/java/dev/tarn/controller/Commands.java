@@ -1,0 +1,187 @@
+package dev.tarn.controller;
+
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.records.DatasetCodec;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Carries out users' commands: does what needs the log or a clock, and leaves the verdict to the fold. */
+final class Commands {
+    /** A time is looked up by the brokers' clocks, which may be this far behind. */
+    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
+
+    private static final long FUTURE_SLACK_MS = 120_000;
+    private static final int FEWEST_DEFAULT_PARTITIONS = 12;
+    private static final int DEFAULT_PARTITIONS_PER_SERVER = 3;
+
+    private final ClusterConfig cluster;
+    private final Loop loop;
+    private final InstantSource wallClock;
+    private final ControlLog log;
+    private final LogAdmin admin;
+
+    Commands(ClusterConfig cluster, Loop loop, InstantSource wallClock, ControlLog log, LogAdmin admin) {
+        this.cluster = cluster;
+        this.loop = loop;
+        this.wallClock = wallClock;
+        this.log = log;
+        this.admin = admin;
+    }
+
+    /** Completes with an offset from which on the state holds the command's effect. Call it on the loop. */
+    CompletableFuture<Long> execute(Command command) {
+        return switch (command.getActionCase()) {
+            case CREATE_DATASET -> prepared(() -> create(command));
+            case BEGIN_PUSH -> prepared(() -> beginPush(command));
+            case ADD_SCHEMA -> addSchema(command);
+            default -> append(command);
+        };
+    }
+
+    /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */
+    private CompletableFuture<Long> prepared(Supplier<CompletableFuture<Command>> prepare) {
+        CompletableFuture<Command> ready;
+        try {
+            ready = prepare.get();
+        } catch (TarnException refused) {
+            ready = log.catchUp().thenCompose(unused -> prepare.get());
+        }
+        return ready.thenComposeAsync(this::append, loop);
+    }
+
+    private CompletableFuture<Long> append(Command command) {
+        return log.append(ControlFold.record(command));
+    }
+
+    private CompletableFuture<Command> create(Command asked) {
+        CreateDataset.Builder create = asked.getCreateDataset().toBuilder();
+        if (create.getSpec().getPartitions() == 0) {
+            create.getSpecBuilder().setPartitions(defaultPartitions());
+        }
+        Command command = asked.toBuilder().setCreateDataset(create).build();
+        Dataset dataset = States.requireDataset(rehearse(command), command.getDataset(), 0);
+        if (create.hasSchema()) {
+            DatasetCodec.of(dataset.toBuilder().clearSchemas().build())
+                    .schemas()
+                    .checkNext(create.getSchema());
+        }
+        return admin.create(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())
+                .thenApply(unused -> command);
+    }
+
+    private int defaultPartitions() {
+        int servers = cluster.regions().stream()
+                .mapToInt(region -> Math.max(
+                        cluster.nodes(Role.SERVER, region).size(),
+                        States.servers(log.state(), region).size()))
+                .max()
+                .orElse(0);
+        return Math.clamp((long) DEFAULT_PARTITIONS_PER_SERVER * servers, FEWEST_DEFAULT_PARTITIONS, Limits.PARTITIONS);
+    }
+
+    private CompletableFuture<Long> addSchema(Command command) {
+        int known = schemaCount(command);
+        return prepared(() -> CompletableFuture.completedFuture(checkSchema(command)))
+                .exceptionallyCompose(failure -> {
+                    boolean raced =
+                            TarnException.from(failure).code() == ErrorCode.UNAVAILABLE && schemaCount(command) > known;
+                    return raced ? addSchema(command) : CompletableFuture.failedFuture(failure);
+                });
+    }
+
+    private int schemaCount(Command command) {
+        return States.dataset(log.state(), command.getDataset())
+                .map(Dataset::getSchemasCount)
+                .orElse(0);
+    }
+
+    private Command checkSchema(Command asked) {
+        Dataset dataset = dataset(asked);
+        Command command = asked.toBuilder()
+                .setDatasetId(dataset.getId())
+                .setSchemasChecked(dataset.getSchemasCount())
+                .build();
+        rehearse(command);
+        if (!dataset.getSchemasList().contains(command.getAddSchema())) {
+            DatasetCodec.of(dataset).schemas().checkNext(command.getAddSchema());
+        }
+        return command;
+    }
+
+    private CompletableFuture<Command> beginPush(Command asked) {
+        Dataset dataset = dataset(asked);
+        BeginPush begin = asked.getBeginPush();
+        if (States.push(dataset, begin.getPushId()).isPresent()) {
+            return CompletableFuture.completedFuture(asked);
+        }
+        long nowMs = wallClock.millis();
+        OptionalLong timeMs = asOfTime(dataset.getSpec(), begin, nowMs);
+        Function<List<Long>, Command> withCut = cut -> asked.toBuilder()
+                .setDatasetId(dataset.getId())
+                .setBeginPush(begin.toBuilder()
+                        .setResolvedAsOfMs(timeMs.orElse(nowMs))
+                        .clearCut()
+                        .addAllCut(cut))
+                .build();
+        rehearse(withCut.apply(dataset.getTrimList()));
+
+        Topic stream = Topic.stream(dataset.getId());
+        int partitions = dataset.getSpec().getPartitions();
+        CompletableFuture<List<Long>> cut = timeMs.isPresent()
+                ? admin.offsetsAt(stream, partitions, timeMs.getAsLong() - BROKER_CLOCK_SLACK_MS)
+                : admin.endOffsets(stream, partitions);
+        return admin.create(Topic.batch(dataset.getId(), begin.getPushId()), partitions)
+                .thenCombine(cut, (unused, offsets) -> withCut.apply(offsets));
+    }
+
+    /** Empty when the cut is the log's end. */
+    private static OptionalLong asOfTime(DatasetSpec spec, BeginPush begin, long nowMs) {
+        if (begin.hasTimeMs()) {
+            if (begin.getTimeMs() < 0 || begin.getTimeMs() > nowMs + FUTURE_SLACK_MS) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "The as-of time " + Instant.ofEpochMilli(begin.getTimeMs())
+                                + " must lie between 1970 and now, which is " + Instant.ofEpochMilli(nowMs));
+            }
+            return OptionalLong.of(begin.getTimeMs());
+        }
+        return spec.hasRewindMs() && !begin.hasNow()
+                ? OptionalLong.of(Math.max(0, nowMs - spec.getRewindMs()))
+                : OptionalLong.empty();
+    }
+
+    private Dataset dataset(Command command) {
+        return States.requireDataset(log.state(), command.getDataset(), command.getDatasetId());
+    }
+
+    /** Throws what the fold would say now, so that no topic is created for a command that must fail. */
+    private ClusterState rehearse(Command command) {
+        ClusterState state = log.state();
+        ControlFold.Outcome outcome = ControlFold.apply(state, state.getNextOffset(), ControlFold.record(command));
+        TarnException rejection = outcome.rejection();
+        if (rejection != null) {
+            throw rejection;
+        }
+        return outcome.state();
+    }
+}

@@ -1,0 +1,246 @@
+package dev.tarn.controller;
+
+import com.google.common.collect.Lists;
+import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClaimRegion;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.protocol.runtime.Loop;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One controller. Active or not, it follows the control log, serves the state and carries out commands. It claims its
+ * region when the region's heartbeats stop, and manages it until another controller does the same.
+ */
+public final class Controller implements CallHandler, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final long TICK_MS = 100;
+    private static final long TAKEOVER_MS = 2_500;
+
+    /** A longer gap between two ticks means that this process didn't run. */
+    private static final long PAUSE_MS = 1_000;
+
+    private final ClusterConfig cluster;
+    private final NodeConfig node;
+    private final Loop loop;
+    private final LogAdmin admin;
+    private final RebuildBudget budget;
+    private final MeterRegistry meters;
+    private final ControlLog log;
+    private final Commands commands;
+    private final int rank;
+
+    private @Nullable RegionManager manager;
+    private Region watched = Region.getDefaultInstance();
+    private long watchedSinceMs;
+    private long lastTickMs;
+    private boolean claiming;
+    private volatile long serversUp;
+    private volatile boolean active;
+    private volatile boolean closed;
+
+    /** What a controller takes from the world. The wall clock serves only to resolve a push's as-of time. */
+    public record Environment(Loop loop, InstantSource wallClock, Log log, LogAdmin admin, MeterRegistry meters) {}
+
+    private Controller(ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
+        this.cluster = cluster;
+        this.node = node;
+        this.budget = budget;
+        loop = environment.loop();
+        admin = environment.admin();
+        meters = environment.meters();
+        log = new ControlLog(loop, environment.log(), admin);
+        commands = new Commands(cluster, loop, environment.wallClock(), log, admin);
+        rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
+        lastTickMs = loop.nowMs();
+        watchedSinceMs = lastTickMs;
+    }
+
+    public static Controller start(
+            ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
+        Controller controller = new Controller(cluster, node, environment, budget);
+        controller.registerMeters();
+        controller.log.feed().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
+        controller.loop.execute(controller.log::open);
+        controller.loop.execute(controller::tick);
+        return controller;
+    }
+
+    /** Whether it follows the control log, and its region has an active controller. */
+    public boolean ready() {
+        return log.following() && States.alive(log.state(), node.region());
+    }
+
+    public boolean active() {
+        return active;
+    }
+
+    public ClusterState state() {
+        return log.state();
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Call call) {
+        if (closed || !log.following()) {
+            return refuse(ErrorCode.UNAVAILABLE, "Controller " + node.name() + " is waiting for the control log");
+        }
+        return switch (call.getKindCase()) {
+            case SYNC_STATE -> log.feed().answer(call.getSyncState());
+            case COMMAND -> execute(call.getCommand());
+            case REPORT -> CompletableFuture.supplyAsync(() -> take(call.getReport()), loop);
+            default ->
+                refuse(ErrorCode.INVALID, node.name() + " is a controller, and doesn't take " + call.getKindCase());
+        };
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        active = false;
+        loop.execute(log::stop);
+    }
+
+    private static CompletableFuture<Reply> refuse(ErrorCode code, String message) {
+        return CompletableFuture.failedFuture(new TarnException(code, message));
+    }
+
+    private CompletableFuture<Reply> execute(Command command) {
+        return CompletableFuture.completedFuture(command)
+                .thenComposeAsync(commands::execute, loop)
+                .whenComplete((offset, failure) -> meters.counter(
+                                "tarn.controller.commands",
+                                "outcome",
+                                failure == null
+                                        ? "DONE"
+                                        : TarnException.from(failure).code().name())
+                        .increment())
+                .thenApply(offset -> Reply.newBuilder().setCommandOffset(offset).build());
+    }
+
+    private Reply take(ServerReport report) {
+        Server server = report.getServer();
+        if (server.getName().isEmpty() || !server.getRegion().equals(node.region())) {
+            throw new TarnException(
+                    ErrorCode.INVALID, node.name() + " takes reports from the servers of " + node.region() + " only");
+        }
+        managing()
+                .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " is a standby"))
+                .take(report);
+        return Reply.newBuilder().setDone(Nothing.getDefaultInstance()).build();
+    }
+
+    private Optional<RegionManager> managing() {
+        return Optional.ofNullable(manager).filter(RegionManager::current);
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        loop.schedule(TICK_MS, this::tick);
+        long nowMs = loop.nowMs();
+        if (nowMs - lastTickMs > PAUSE_MS || !log.following()) {
+            watchedSinceMs = nowMs;
+            managing().ifPresent(RegionManager::assumeNothing);
+        }
+        lastTickMs = nowMs;
+        if (manager != null && !manager.current()) {
+            LOG.info("{} no longer manages region {}", node.name(), node.region());
+            manager = null;
+        }
+        active = manager != null;
+        serversUp = manager == null ? 0 : manager.serversUp();
+        if (manager != null) {
+            manager.tick();
+        } else if (log.following() && !claiming) {
+            standBy(nowMs);
+        }
+    }
+
+    private void standBy(long nowMs) {
+        Region region = log.state().getRegionsOrDefault(node.region(), Region.getDefaultInstance());
+        if (region.getTerm() != watched.getTerm() || region.getLastHeartbeat() != watched.getLastHeartbeat()) {
+            watched = region;
+            watchedSinceMs = nowMs;
+        }
+        boolean vacant =
+                region.getTerm() == 0 ? rank == 0 : region.getController().equals(node.name());
+        if (vacant || nowMs - watchedSinceMs > TAKEOVER_MS + rank * TICK_MS) {
+            claim(region.getTerm() + 1);
+        }
+    }
+
+    private void claim(long number) {
+        claiming = true;
+        ClaimRegion claim = ClaimRegion.newBuilder()
+                .setRegion(node.region())
+                .setController(node.name())
+                .setControllerAddress(node.address())
+                .setTerm(number)
+                .addAllClusterRegions(dataRegions())
+                .build();
+        log.append(ControlFold.record(claim)).whenComplete((offset, failure) -> {
+            claiming = false;
+            watchedSinceMs = loop.nowMs();
+            if (failure == null) {
+                LOG.info("{} manages region {} in term {}", node.name(), node.region(), number);
+                List<String> servers = Lists.transform(cluster.nodes(Role.SERVER, node.region()), NodeConfig::name);
+                manager = new RegionManager(
+                        new Term(node.region(), number, loop, log), loop, log, admin, budget, servers);
+            }
+        });
+    }
+
+    /** A region of log nodes alone takes no part in an activation. */
+    private List<String> dataRegions() {
+        return cluster.nodes(Role.CONTROLLER).stream()
+                .map(NodeConfig::region)
+                .distinct()
+                .toList();
+    }
+
+    private void registerMeters() {
+        Gauge.builder("tarn.controller.active", () -> active ? 1 : 0).register(meters);
+        Gauge.builder("tarn.controller.servers.up", () -> serversUp).register(meters);
+        Gauge.builder(
+                        "tarn.controller.regions.healthy",
+                        () -> States.healthyRegions(state()).size())
+                .register(meters);
+        Gauge.builder("tarn.controller.offset", () -> state().getNextOffset()).register(meters);
+        Gauge.builder("tarn.controller.rebuilds", this::rebuilds).register(meters);
+    }
+
+    private int rebuilds() {
+        return state().getDatasetsMap().values().stream()
+                .map(dataset -> dataset.getPlacementsOrDefault(node.region(), RegionPlacement.getDefaultInstance()))
+                .flatMap(placed -> placed.getPartitionsList().stream())
+                .mapToInt(Placement::getJoiningCount)
+                .sum();
+    }
+}

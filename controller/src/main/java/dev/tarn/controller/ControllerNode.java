@@ -1,0 +1,58 @@
+package dev.tarn.controller;
+
+import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.net.RpcServer;
+import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/** A controller on real threads and sockets. It keeps nothing on disk. */
+public final class ControllerNode implements AutoCloseable {
+    private final ThreadLoop loop;
+    private final KafkaLog log;
+    private final KafkaLogAdmin admin;
+    private final Controller controller;
+    private @Nullable RpcServer server;
+
+    private ControllerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
+        loop = new ThreadLoop("tarn-controller");
+        log = new KafkaLog(cluster, node.region());
+        admin = new KafkaLogAdmin(cluster);
+        controller = Controller.start(
+                cluster,
+                node,
+                new Controller.Environment(loop, InstantSource.system(), log, admin, meters),
+                RebuildBudget.DEFAULT);
+    }
+
+    public static ControllerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
+        ControllerNode started = new ControllerNode(cluster, node, meters);
+        try {
+            started.server = RpcServer.start(cluster, node.listen(), node.port(), started.controller);
+        } catch (RuntimeException e) {
+            started.close();
+            throw e;
+        }
+        return started;
+    }
+
+    public boolean ready() {
+        return controller.ready();
+    }
+
+    @Override
+    public void close() {
+        if (server != null) {
+            server.close();
+        }
+        controller.close();
+        log.close();
+        admin.close();
+        loop.close();
+    }
+}

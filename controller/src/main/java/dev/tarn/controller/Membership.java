@@ -1,0 +1,220 @@
+package dev.tarn.controller;
+
+import dev.tarn.controller.plan.Host;
+import dev.tarn.controller.plan.Readiness;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.runtime.Freshness;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a region's servers are up, and what they hold, by their own reports. */
+final class Membership implements Readiness {
+    private static final long DOWN_AFTER_MS = 2_000;
+    private static final long GONE_AFTER_MS = 30_000;
+
+    /** With this share of the servers down, the cause is likelier the network or the power than the servers. */
+    private static final double MASS_OUTAGE = 0.3;
+
+    private final String region;
+    private final Map<String, Member> members = new TreeMap<>();
+    private final Map<String, Map<ReplicaId, ReplicaReport>> replicas = new HashMap<>();
+    private long watchingSinceMs;
+    private long patientUntilMs;
+
+    private record ReplicaId(long datasetId, int partition) {}
+
+    private static final class Member {
+        /** As the control state has it, or null before it does. */
+        @Nullable
+        Server recorded;
+
+        @Nullable
+        ServerReport report;
+
+        long heardMs = Freshness.NEVER;
+        Host.Status status = Host.Status.UP;
+    }
+
+    Membership(String region, long nowMs) {
+        this.region = region;
+        assumeNothing(nowMs);
+    }
+
+    /** Gives every server a full period to be heard again, since this controller may have been the silent one. */
+    void assumeNothing(long nowMs) {
+        watchingSinceMs = nowMs;
+        bePatient(nowMs);
+    }
+
+    /** Restarts the wait before any server that is down counts as gone. */
+    void bePatient(long nowMs) {
+        patientUntilMs = nowMs + GONE_AFTER_MS;
+    }
+
+    /** Takes in the servers that the control state lists, and forgets those that were removed from it. */
+    void follow(ClusterState state) {
+        for (Server server : state.getServersMap().values()) {
+            if (server.getRegion().equals(region)) {
+                members.computeIfAbsent(server.getName(), unused -> unheard(server)).recorded = server;
+            }
+        }
+        members.entrySet()
+                .removeIf(entry -> entry.getValue().recorded != null && !state.containsServers(entry.getKey()));
+        replicas.keySet().retainAll(members.keySet());
+    }
+
+    private static Member unheard(Server server) {
+        Member member = new Member();
+        member.status = server.getUp() ? Host.Status.UP : Host.Status.DOWN;
+        return member;
+    }
+
+    /** Returns whether the report bears on placement or readiness. */
+    boolean take(ServerReport report, long nowMs) {
+        String name = report.getServer().getName();
+        Member member = members.computeIfAbsent(name, unused -> new Member());
+        ServerReport last = member.report;
+        boolean changed = last == null || member.status != Host.Status.UP || !sameFacts(last, report);
+        member.report = report;
+        member.heardMs = nowMs;
+        member.status = Host.Status.UP;
+        if (changed) {
+            Map<ReplicaId, ReplicaReport> held = new HashMap<>();
+            report.getReplicasList()
+                    .forEach(replica ->
+                            held.put(new ReplicaId(replica.getDatasetId(), replica.getPartition()), replica));
+            replicas.put(name, held);
+        }
+        return changed;
+    }
+
+    private static boolean sameFacts(ServerReport last, ServerReport next) {
+        if (!last.getServer().equals(next.getServer()) || last.getReplicasCount() != next.getReplicasCount()) {
+            return false;
+        }
+        for (int i = 0; i < last.getReplicasCount(); i++) {
+            ReplicaReport before = last.getReplicas(i);
+            ReplicaReport after = next.getReplicas(i);
+            if (before.getDatasetId() != after.getDatasetId()
+                    || before.getPartition() != after.getPartition()
+                    || before.getServing() != after.getServing()
+                    || !before.getReadyPushesList().equals(after.getReadyPushesList())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Judges the silent, and returns whether any verdict changed. */
+    boolean expire(long nowMs) {
+        boolean changed = false;
+        for (Member member : members.values()) {
+            long silentMs = nowMs - Math.max(member.heardMs, watchingSinceMs);
+            if (silentMs > DOWN_AFTER_MS || member.status != Host.Status.UP) {
+                Host.Status status =
+                        silentMs > GONE_AFTER_MS && nowMs > patientUntilMs ? Host.Status.GONE : Host.Status.DOWN;
+                changed |= status != member.status;
+                member.status = status;
+            }
+        }
+        return changed;
+    }
+
+    /** Whether each server has either been heard, or been found down. Until then nothing is decided. */
+    boolean complete() {
+        return members.values().stream()
+                .allMatch(member -> member.status != Host.Status.UP || member.heardMs >= watchingSinceMs);
+    }
+
+    boolean knows(String server) {
+        return members.containsKey(server);
+    }
+
+    boolean up(String server) {
+        Member member = members.get(server);
+        return member != null && member.status == Host.Status.UP;
+    }
+
+    long count(Host.Status status) {
+        return members.values().stream()
+                .filter(member -> member.status == status)
+                .count();
+    }
+
+    /** How much of the region is down. */
+    enum Outage {
+        SMALL,
+        /** Nothing is moved. */
+        MASS,
+        /** Nothing is moved, and the region holds up no push. */
+        MAJORITY
+    }
+
+    /** @param holders the servers that have replicas; one that has been replaced is missed no more */
+    Outage outage(Set<String> holders) {
+        long up = count(Host.Status.UP);
+        long down = holders.stream().filter(name -> knows(name) && !up(name)).count();
+        if (up == 0 || (down > 1 && down >= up)) {
+            return Outage.MAJORITY;
+        }
+        return down > 1 && down >= MASS_OUTAGE * (up + down) ? Outage.MASS : Outage.SMALL;
+    }
+
+    List<Host> hosts() {
+        return members.values().stream()
+                .map(member -> {
+                    Server server = describe(member);
+                    return new Host(server.getName(), server.getZone(), member.status, server.getDrained());
+                })
+                .toList();
+    }
+
+    /** The servers that the control state has wrong. */
+    List<Server> unrecorded() {
+        return members.values().stream()
+                .filter(member -> !describe(member).equals(member.recorded))
+                .map(this::describe)
+                .toList();
+    }
+
+    private Server describe(Member member) {
+        Server recorded = Objects.requireNonNullElse(member.recorded, Server.getDefaultInstance());
+        return (member.report == null ? recorded : member.report.getServer())
+                .toBuilder()
+                        .setRegion(region)
+                        .setUp(member.status == Host.Status.UP)
+                        .setDrained(recorded.getDrained())
+                        .build();
+    }
+
+    /** The latest report of each server that is up. */
+    Stream<ServerReport> reports() {
+        return members.values().stream()
+                .filter(member -> member.status == Host.Status.UP)
+                .flatMap(member -> Stream.ofNullable(member.report));
+    }
+
+    @Override
+    public boolean serving(String server, long datasetId, int partition) {
+        return replica(server, datasetId, partition).getServing();
+    }
+
+    @Override
+    public boolean holds(String server, long datasetId, int partition, long pushId) {
+        return replica(server, datasetId, partition).getReadyPushesList().contains(pushId);
+    }
+
+    private ReplicaReport replica(String server, long datasetId, int partition) {
+        return replicas.getOrDefault(server, Map.of())
+                .getOrDefault(new ReplicaId(datasetId, partition), ReplicaReport.getDefaultInstance());
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tarn.controller;
+
+import dev.tarn.proto.AbortCause;
+import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.Activate;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Decision;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Activates the pushes that are ready, and aborts those that have failed or been abandoned. */
+final class Pushes {
+    private static final Logger LOG = LoggerFactory.getLogger(Pushes.class);
+    private static final long ABANDONED_AFTER_MS = 60_000;
+
+    private final Term term;
+    private final ControlLog log;
+    private Map<Long, Touch> touches = new HashMap<>();
+
+    private record Touch(long offset, long seenMs) {}
+
+    private record Job(String action, long pushId) {}
+
+    Pushes(Term term, ControlLog log) {
+        this.term = term;
+        this.log = log;
+    }
+
+    /** A pusher can't be blamed for a time in which this controller didn't hear the log. */
+    void assumeNothing() {
+        touches.clear();
+    }
+
+    void review(long nowMs) {
+        ClusterState state = log.state();
+        Map<Long, Touch> writing = new HashMap<>();
+        for (Dataset dataset : state.getDatasetsMap().values()) {
+            for (Push push : dataset.getPushesList()) {
+                if (push.getStage() == Push.Stage.WRITING) {
+                    writing.put(push.getId(), checkTouched(dataset, push, nowMs));
+                } else if (push.getStage() == Push.Stage.SEALED
+                        && !push.getHeld()
+                        && States.readyToActivate(state, push.getId())) {
+                    Activate.Builder activate = Activate.newBuilder()
+                            .setDataset(dataset.getSpec().getName())
+                            .setPushId(push.getId());
+                    term.once(
+                            new Job("activate", push.getId()),
+                            () -> term.decide(Decision.newBuilder().setActivate(activate)));
+                }
+            }
+        }
+        touches = writing;
+    }
+
+    void failed(AbortCause cause) {
+        States.dataset(log.state(), cause.getDatasetId())
+                .filter(dataset -> States.push(dataset, cause.getPushId())
+                        .filter(States::running)
+                        .isPresent())
+                .ifPresent(dataset -> abort(dataset, cause.getPushId(), cause.getFailure()));
+    }
+
+    private Touch checkTouched(Dataset dataset, Push push, long nowMs) {
+        Touch last = touches.get(push.getId());
+        if (last == null || last.offset() != push.getTouchedOffset()) {
+            return new Touch(push.getTouchedOffset(), nowMs);
+        }
+        if (nowMs - last.seenMs() > ABANDONED_AFTER_MS) {
+            String reason = "Its pusher was silent for " + ABANDONED_AFTER_MS / 1000 + " s";
+            abort(
+                    dataset,
+                    push.getId(),
+                    PushFailure.newBuilder().setMessage(reason).build());
+        }
+        return last;
+    }
+
+    private void abort(Dataset dataset, long pushId, PushFailure failure) {
+        term.once(new Job("abort", pushId), () -> {
+            LOG.info("Aborting a push to {}: {}", dataset.getSpec().getName(), failure.getMessage());
+            return log.append(ControlFold.record(Command.newBuilder()
+                    .setDataset(dataset.getSpec().getName())
+                    .setDatasetId(dataset.getId())
+                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure))
+                    .build()));
+        });
+    }
+}

@@ -1,0 +1,248 @@
+package dev.tarn.controller;
+
+import dev.tarn.controller.plan.Host;
+import dev.tarn.controller.plan.Planner;
+import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Decision;
+import dev.tarn.proto.Place;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.proto.UpdateServers;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a region's active controller does during one term. Everything here runs on the loop. */
+final class RegionManager {
+    private static final Logger LOG = LoggerFactory.getLogger(RegionManager.class);
+
+    /** How long a first placement waits for those servers of the cluster file that have never been seen. */
+    private static final long FIRST_PLACEMENT_WAIT_MS = 10_000;
+
+    /** After a stall of the log, a flood of one region's heartbeats would make the others look dead. */
+    private static final int HEARTBEATS_IN_FLIGHT = 3;
+
+    private static final long SHORTEST_REVIEW_GAP_MS = 10;
+    private static final long LOG_SILENT_MS = 10_000;
+
+    private final Term term;
+    private final Loop loop;
+    private final ControlLog log;
+    private final RebuildBudget budget;
+    private final List<String> expectedServers;
+    private final Membership membership;
+    private final Progress progress;
+    private final Pushes pushes;
+    private final Janitor janitor;
+    private final long startedMs;
+
+    private RegionProgress assessed;
+    private Membership.Outage outage = Membership.Outage.SMALL;
+    private List<Object> reviewedFacts = List.of();
+    private boolean assessmentDue = true;
+    private boolean planDue = true;
+    private boolean planInFlight;
+    private boolean reviewScheduled;
+    private long reviewGapMs = SHORTEST_REVIEW_GAP_MS;
+    private long nextHeartbeatMs;
+    private int heartbeatsInFlight;
+
+    RegionManager(
+            Term term, Loop loop, ControlLog log, LogAdmin admin, RebuildBudget budget, List<String> expectedServers) {
+        this.term = term;
+        this.loop = loop;
+        this.log = log;
+        this.budget = budget;
+        this.expectedServers = expectedServers;
+        startedMs = loop.nowMs();
+        nextHeartbeatMs = startedMs;
+        membership = new Membership(term.region(), startedMs);
+        progress = new Progress(term.region(), membership);
+        pushes = new Pushes(term, log);
+        janitor = new Janitor(term, loop, log, admin);
+        assessed = recorded().getProgress();
+        stateChanged();
+    }
+
+    boolean current() {
+        return term.current();
+    }
+
+    long serversUp() {
+        return membership.count(Host.Status.UP);
+    }
+
+    void assumeNothing() {
+        membership.assumeNothing(loop.nowMs());
+        pushes.assumeNothing();
+    }
+
+    void stateChanged() {
+        ClusterState state = log.state();
+        // Most records are other regions' progress. Comparing is cheap, since unchanged parts are the same objects.
+        List<Object> facts = List.of(
+                List.copyOf(state.getServersMap().values()),
+                List.copyOf(state.getDatasetsMap().values()));
+        if (!facts.equals(reviewedFacts)) {
+            reviewedFacts = facts;
+            membership.follow(state);
+            factsChanged();
+        }
+        reviewSoon();
+    }
+
+    void take(ServerReport report) {
+        if (membership.take(report, loop.nowMs())) {
+            factsChanged();
+        } else if (assessed.getAppliedOffset() < log.awaitedOffset()) {
+            reviewSoon();
+        }
+        report.getFailedPushesList().forEach(pushes::failed);
+    }
+
+    void tick() {
+        long nowMs = loop.nowMs();
+        if (outage != Membership.Outage.SMALL || recorded().getDrained()) {
+            membership.bePatient(nowMs);
+        }
+        if (membership.expire(nowMs)) {
+            factsChanged();
+        }
+        if (nowMs - log.feed().freshness().asOfMs() > LOG_SILENT_MS) {
+            pushes.assumeNothing();
+        }
+        assessmentDue |= progress.waitingForStragglers();
+        if (nowMs >= nextHeartbeatMs) {
+            nextHeartbeatMs = Math.max(nextHeartbeatMs + States.HEARTBEAT_MS, nowMs);
+            heartbeat();
+            reviewSoon();
+        }
+        janitor.tick();
+    }
+
+    private void heartbeat() {
+        if (heartbeatsInFlight < HEARTBEATS_IN_FLIGHT) {
+            heartbeatsInFlight++;
+            term.decide(Decision.newBuilder().setHeartbeat(assessed).setRoomBytes(progress.roomBytes()))
+                    .whenComplete((offset, failure) -> heartbeatsInFlight--);
+        }
+    }
+
+    private void factsChanged() {
+        assessmentDue = true;
+        planDue = true;
+        reviewSoon();
+    }
+
+    private void reviewSoon() {
+        if (!reviewScheduled) {
+            reviewScheduled = true;
+            loop.schedule(reviewGapMs, this::review);
+        }
+    }
+
+    private void review() {
+        reviewScheduled = false;
+        if (!term.current()) {
+            return;
+        }
+        long nowMs = loop.nowMs();
+        pushes.review(nowMs);
+        if (membership.complete()) {
+            reportProgress(nowMs);
+            if (planDue && !planInFlight) {
+                plan(nowMs);
+            }
+        }
+        // In a large region under change, reviews leave at least half of the loop's time to reports and polls.
+        reviewGapMs = Math.clamp(loop.nowMs() - nowMs, SHORTEST_REVIEW_GAP_MS, States.HEARTBEAT_MS);
+    }
+
+    private void reportProgress(long nowMs) {
+        RegionProgress.Builder next = assessed.toBuilder();
+        if (assessmentDue) {
+            assessmentDue = false;
+            judgeOutage();
+            next = progress.assess(log.state(), nowMs).setImpaired(outage == Membership.Outage.MAJORITY);
+        }
+        RegionProgress now = next.setAppliedOffset(progress.appliedOffset(log.awaitedOffset()))
+                .build();
+        if (!now.equals(assessed)) {
+            assessed = now;
+            // If it is lost, the next heartbeat says the same.
+            term.decide(Decision.newBuilder().setProgress(now));
+        }
+    }
+
+    private void judgeOutage() {
+        Set<String> holders = new HashSet<>();
+        for (Dataset dataset : log.state().getDatasetsMap().values()) {
+            dataset.getPlacementsOrDefault(term.region(), RegionPlacement.getDefaultInstance())
+                    .getPartitionsList()
+                    .forEach(placement -> holders.addAll(placement.getReplicasList()));
+        }
+        Membership.Outage before = outage;
+        outage = membership.outage(holders);
+        if (before == Membership.Outage.SMALL && outage != before && !holders.isEmpty()) {
+            LOG.warn(
+                    "Much of region {} is down. No replica is moved until servers return or are removed",
+                    term.region());
+        }
+    }
+
+    private void plan(long nowMs) {
+        List<CompletableFuture<Long>> appends = new ArrayList<>();
+        List<Server> changed = membership.unrecorded();
+        if (!changed.isEmpty()) {
+            logLosses(changed);
+            appends.add(term.decide(Decision.newBuilder()
+                    .setUpdateServers(UpdateServers.newBuilder().addAllServers(changed))));
+        }
+        boolean starting = nowMs - startedMs < FIRST_PLACEMENT_WAIT_MS
+                && !expectedServers.stream().allMatch(membership::knows);
+        List<Dataset> datasets = log.state().getDatasetsMap().values().stream()
+                .filter(dataset -> !starting || dataset.containsPlacements(term.region()))
+                .toList();
+        RebuildBudget allowed = outage == Membership.Outage.SMALL ? budget : RebuildBudget.NONE;
+        for (Place place : Planner.plan(term.region(), membership.hosts(), datasets, membership, allowed)) {
+            appends.add(term.decide(Decision.newBuilder().setPlace(place)));
+        }
+        planDue = starting;
+        if (!appends.isEmpty()) {
+            planInFlight = true;
+            CompletableFuture.allOf(appends.toArray(CompletableFuture[]::new)).whenComplete((unused, failure) -> {
+                planInFlight = false;
+                planDue = true;
+                if (failure == null) {
+                    reviewSoon();
+                }
+            });
+        }
+    }
+
+    private void logLosses(List<Server> changed) {
+        List<String> lost = changed.stream()
+                .filter(server -> !server.getUp())
+                .map(Server::getName)
+                .toList();
+        if (!lost.isEmpty()) {
+            LOG.warn("Servers of region {} have stopped reporting: {}", term.region(), lost);
+        }
+    }
+
+    private Region recorded() {
+        return log.state().getRegionsOrThrow(term.region());
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tarn.controller.plan;
+
+import com.google.common.collect.Lists;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's placement while it is being planned. */
+final class Line {
+    final Layout layout;
+    final int partition;
+    final Placement before;
+    final List<Node> replicas = new ArrayList<>();
+    final List<Node> joining = new ArrayList<>();
+
+    /** Where its replicas will be once all planned moves are done, those that wait for a budget included. */
+    final List<Node> goal = new ArrayList<>();
+
+    @Nullable
+    Node leaving;
+
+    private final Readiness readiness;
+
+    Line(Layout layout, int partition, Placement before, Map<String, Node> nodes, Readiness readiness) {
+        this.layout = layout;
+        this.partition = partition;
+        this.before = before;
+        this.readiness = readiness;
+        resolve(before.getReplicasList(), nodes, replicas);
+        resolve(before.getJoiningList(), nodes, joining);
+        leaving = nodes.get(before.getLeaving());
+    }
+
+    /** A removed server is left out. */
+    private static void resolve(List<String> names, Map<String, Node> nodes, List<Node> found) {
+        for (String name : names) {
+            Node node = nodes.get(name);
+            if (node != null) {
+                found.add(node);
+            }
+        }
+    }
+
+    /** It has never been placed, so there is nothing to copy. */
+    boolean isNew() {
+        return before.getReplicasCount() == 0 && before.getJoiningCount() == 0;
+    }
+
+    boolean serving(Node node) {
+        return node.up() && readiness.serving(node.name(), layout.dataset.getId(), partition);
+    }
+
+    int servingCount() {
+        return (int) replicas.stream().filter(this::serving).count();
+    }
+
+    /** Whether a move for the sake of balance may start. */
+    boolean settled() {
+        return joining.isEmpty() && goal.equals(replicas) && servingCount() == replicas.size();
+    }
+
+    /** Promotes finished rebuilds, drops the replicas that they replace, and cancels those no longer wanted. */
+    void finishRebuilds() {
+        joining.removeIf(node -> !node.keepsReplicas());
+        List<Node> finished = joining.stream().filter(this::rebuilt).toList();
+        joining.removeAll(finished);
+        replicas.addAll(finished);
+        while (replicas.size() > Planner.REPLICAS) {
+            replicas.remove(Collections.min(replicas.reversed(), Comparator.comparingInt(this::worth)));
+        }
+        if (joining.isEmpty() || !replicas.contains(leaving)) {
+            leaving = null;
+        }
+        for (Node node : replicas) {
+            if (node.keepsReplicas() && !node.equals(leaving)) {
+                layout.add(this, node);
+            }
+        }
+        while (goal.size() + joining.size() > Planner.REPLICAS) {
+            joining.removeLast();
+        }
+        joining.forEach(node -> layout.add(this, node));
+    }
+
+    /** It needs the previous base too, or a rollback would not be instant. */
+    private boolean rebuilt(Node node) {
+        return serving(node)
+                && layout.dataset.getVersionsList().stream()
+                        .map(Version::getPushId)
+                        .allMatch(push ->
+                                push == 0 || readiness.holds(node.name(), layout.dataset.getId(), partition, push));
+    }
+
+    private int worth(Node node) {
+        if (!node.keepsReplicas()) {
+            return node.up() ? 1 : 0;
+        }
+        return node.equals(leaving) ? 2 : 3;
+    }
+
+    /** How many members of the goal, other than {@code except}, share the node's zone. */
+    int zoneMates(Node node, @Nullable Node except) {
+        int mates = 0;
+        for (int i = 0; i < goal.size(); i++) {
+            Node member = goal.get(i);
+            if (member.zone == node.zone && !member.equals(except)) {
+                mates++;
+            }
+        }
+        return mates;
+    }
+
+    Placement after() {
+        return Placement.newBuilder()
+                .addAllReplicas(Lists.transform(replicas, Node::name))
+                .addAllJoining(Lists.transform(joining, Node::name))
+                .setLeaving(leaving == null ? "" : leaving.name())
+                .build();
+    }
+}

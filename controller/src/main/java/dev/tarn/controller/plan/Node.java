@@ -1,0 +1,37 @@
+package dev.tarn.controller.plan;
+
+/** A server, and what one run of the planner has given it over all datasets. */
+final class Node {
+    final Host host;
+    /** Its place in a ring in which neighbours are in different zones. */
+    final int index;
+
+    final int zone;
+
+    int replicas;
+    int leaders;
+    int rebuildsIn;
+    int rebuildsOut;
+
+    Node(Host host, int index, int zone) {
+        this.host = host;
+        this.index = index;
+        this.zone = zone;
+    }
+
+    String name() {
+        return host.name();
+    }
+
+    boolean up() {
+        return host.status() == Host.Status.UP;
+    }
+
+    boolean takesReplicas() {
+        return up() && !host.drained();
+    }
+
+    boolean keepsReplicas() {
+        return host.status() != Host.Status.GONE && !host.drained();
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tarn.controller.plan;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Place;
+import dev.tarn.proto.Placement;
+import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Decides the next step of a region's placement. It is a pure function of its input, and running it again after each
+ * step leads to a placement that it leaves alone.
+ *
+ * <p>Each run plans every move, but starts only those that the budget admits. Had it planned within the budget, a busy
+ * server's share would go to others, and would have to be moved a second time.
+ */
+public final class Planner {
+    /** Per partition and region. */
+    public static final int REPLICAS = 3;
+
+    private final Map<String, Node> nodes = new HashMap<>();
+    private final List<Node> targets = new ArrayList<>();
+    private final List<Layout> layouts = new ArrayList<>();
+    private final Admission admission;
+
+    private Planner(List<Host> hosts, RebuildBudget budget) {
+        admission = new Admission(budget);
+        Map<String, List<Host>> byZone = hosts.stream()
+                .sorted(Comparator.comparing(Host::name))
+                .collect(Collectors.groupingBy(Host::zone, TreeMap::new, Collectors.toList()));
+        List<List<Host>> zones = List.copyOf(byZone.values());
+        for (int rank = 0; nodes.size() < hosts.size(); rank++) {
+            for (int zone = 0; zone < zones.size(); zone++) {
+                if (rank < zones.get(zone).size()) {
+                    addNode(new Node(zones.get(zone).get(rank), nodes.size(), zone));
+                }
+            }
+        }
+    }
+
+    /**
+     * The changes to make now: one for each dataset that has any.
+     *
+     * @param hosts the region's servers, with distinct names; one that isn't listed has been removed
+     */
+    public static List<Place> plan(
+            String region, List<Host> hosts, Collection<Dataset> datasets, Readiness readiness, RebuildBudget budget) {
+        Planner planner = new Planner(hosts, budget);
+        datasets.stream()
+                .sorted(Comparator.comparing(dataset -> dataset.getSpec().getName()))
+                .forEach(dataset -> planner.load(region, dataset, readiness));
+        planner.fillLines();
+        planner.balance();
+        planner.chooseLeaders();
+        return planner.layouts.stream()
+                .map(Planner::changes)
+                .filter(place -> place.getPartitionsCount() > 0)
+                .toList();
+    }
+
+    private void addNode(Node node) {
+        nodes.put(node.name(), node);
+        if (node.takesReplicas()) {
+            targets.add(node);
+        }
+    }
+
+    private void load(String region, Dataset dataset, Readiness readiness) {
+        Layout layout = new Layout(dataset, nodes.size(), targets);
+        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            Line line = new Line(layout, partition, States.placement(dataset, region, partition), nodes, readiness);
+            line.finishRebuilds();
+            admission.countRunning(line);
+            layout.lines.add(line);
+        }
+        layouts.add(layout);
+    }
+
+    /** Gives each partition its replicas, the most endangered first. */
+    private void fillLines() {
+        layouts.stream()
+                .flatMap(layout -> layout.lines.stream())
+                .filter(line -> line.goal.size() < REPLICAS)
+                .sorted(Comparator.comparingInt(Line::servingCount))
+                .toList()
+                .forEach(this::fill);
+    }
+
+    private void fill(Line line) {
+        while (line.goal.size() < REPLICAS) {
+            Node target = line.layout.bestTarget(line, null);
+            if (target == null) {
+                return;
+            }
+            line.layout.add(line, target);
+            if (line.isNew()) {
+                line.replicas.add(target);
+            } else {
+                admission.admit(line, target);
+            }
+        }
+    }
+
+    private void balance() {
+        int zones = (int) targets.stream().map(node -> node.zone).distinct().count();
+        for (Layout layout : layouts) {
+            if (!admission.full()) {
+                Balancer balancer = new Balancer(layout, admission);
+                balancer.spreadOverZones(zones);
+                balancer.evenOut();
+            }
+        }
+    }
+
+    private void chooseLeaders() {
+        List<Leaders> all = layouts.stream()
+                .map(layout -> new Leaders(layout, nodes.size()))
+                .toList();
+        all.forEach(Leaders::moveUnfitBack);
+        all.forEach(Leaders::balance);
+    }
+
+    private static Place changes(Layout layout) {
+        Place.Builder place = Place.newBuilder()
+                .setDataset(layout.dataset.getSpec().getName())
+                .setDatasetId(layout.dataset.getId());
+        for (Line line : layout.lines) {
+            Placement after = line.after();
+            if (!after.equals(line.before)) {
+                place.putPartitions(line.partition, after);
+            }
+        }
+        return place.build();
+    }
+}

@@ -1,0 +1,9 @@
+package dev.tarn.controller.plan;
+
+/** How many replicas may be rebuilding at once. */
+public record RebuildBudget(int perSource, int perTarget, int perRegion) {
+    public static final RebuildBudget DEFAULT = new RebuildBudget(4, 4, 512);
+
+    /** Admits no rebuild. Leaders still move, and new datasets are still placed. */
+    public static final RebuildBudget NONE = new RebuildBudget(0, 0, 0);
+}
