@@ -1,0 +1,62 @@
+package dev.tarn.server.replica;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.records.DatasetCodec;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A dataset as one control state has it, with this server's replicas of it. Any thread may read it. */
+public final class DatasetView {
+    private final Dataset dataset;
+    private final DatasetCodec codec;
+    private final long currentVersion;
+    private final @Nullable Replica[] replicas;
+    /** By version, and shared with later views. Only the current version's advances. */
+    private final Map<Long, Freshness> knownCurrent = new HashMap<>();
+
+    DatasetView(Dataset dataset, Collection<Replica> held, @Nullable DatasetView previous) {
+        this.dataset = dataset;
+        codec = DatasetCodec.of(dataset);
+        currentVersion = States.currentVersion(dataset).getNumber();
+        replicas = new Replica[dataset.getSpec().getPartitions()];
+        held.forEach(replica -> replicas[replica.id().partition()] = replica);
+        Map<Long, Freshness> before = previous == null ? Map.of() : previous.knownCurrent;
+        dataset.getVersionsList()
+                .forEach(version ->
+                        knownCurrent.put(version.getNumber(), before.getOrDefault(version.getNumber(), new Freshness())));
+    }
+
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    public DatasetCodec codec() {
+        return codec;
+    }
+
+    public long currentVersion() {
+        return currentVersion;
+    }
+
+    public int partitions() {
+        return replicas.length;
+    }
+
+    public @Nullable Replica replica(int partition) {
+        return partition >= 0 && partition < replicas.length ? replicas[partition] : null;
+    }
+
+    /** The last time at which the version was known to be current, or {@link Freshness#NEVER}. */
+    public long controlFreshAsOfMs(long version) {
+        Freshness freshness = knownCurrent.get(version);
+        return freshness == null ? Freshness.NEVER : freshness.asOfMs();
+    }
+
+    void confirmCurrent(long asOfMs) {
+        knownCurrent.getOrDefault(currentVersion, new Freshness()).advanceTo(asOfMs);
+    }
+}

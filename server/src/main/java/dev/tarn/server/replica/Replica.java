@@ -1,0 +1,88 @@
+package dev.tarn.server.replica;
+
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.store.StreamStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica as reads see it. Any thread may read it and report damage; the server's loop makes the changes. */
+public final class Replica {
+    private final ReplicaId id;
+    private final StreamStore stream;
+    private final Consumer<String> onCorrupt;
+    private final Freshness freshness = new Freshness();
+    private volatile HeldVersion[] versions = {};
+    private volatile boolean caughtUp;
+    private volatile boolean stopped;
+
+    /** {@code onCorrupt} is called on the thread that found the damage, perhaps more than once. */
+    public Replica(ReplicaId id, StreamStore stream, Consumer<String> onCorrupt) {
+        this.id = id;
+        this.stream = stream;
+        this.onCorrupt = onCorrupt;
+    }
+
+    public ReplicaId id() {
+        return id;
+    }
+
+    public StreamStore stream() {
+        return stream;
+    }
+
+    /** Whether it has caught up since it started, lacks nothing below its position, and is sound. */
+    public boolean serving() {
+        return caughtUp && !stopped && stream.state().complete();
+    }
+
+    /** Null unless the version is kept and its base is whole here. */
+    public @Nullable HeldVersion version(long number) {
+        for (HeldVersion version : versions) {
+            if (version.number() == number) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Every write saved before this time is applied; {@link Freshness#NEVER} if no such time is known. Read it before
+     * the look-up that it is to describe.
+     */
+    public long freshAsOfMs() {
+        return freshness.asOfMs();
+    }
+
+    /** Stops it at once. Its files are then discarded, and copied again. */
+    public void reportCorrupt(String cause) {
+        if (!stopped) {
+            stopped = true;
+            onCorrupt.accept(cause);
+        }
+    }
+
+    public Freshness freshness() {
+        return freshness;
+    }
+
+    public boolean caughtUp() {
+        return caughtUp;
+    }
+
+    public boolean stopped() {
+        return stopped;
+    }
+
+    public void markCaughtUp() {
+        caughtUp = true;
+    }
+
+    public void hold(List<HeldVersion> held) {
+        versions = held.toArray(HeldVersion[]::new);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+}
