@@ -1,5 +1,10 @@
 package dev.tarn.client;
 
+import java.util.random.RandomGenerator;
+import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.control.States;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
@@ -23,103 +28,148 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admin {
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
+    private static final Duration SERVED_TIMEOUT = Duration.ofMinutes(1);
 
-    Admin() {}
+    private final ControlView control;
+    private final Commands commands;
+    private final Transport transport;
+    private final RandomGenerator random;
+
+    Admin(ControlView control, Commands commands, Transport transport, RandomGenerator random) {
+        this.control = control;
+        this.commands = commands;
+        this.transport = transport;
+        this.random = random;
+    }
 
     /** The control state as this client last saw it. */
     public ClusterState state() {
-        throw new UnsupportedOperationException();
+        return control.state();
     }
 
-    /** Completes with the first state that meets the condition. Fails with UNAVAILABLE on timeout, or with what the condition throws. */
+    /** Completes with a state that meets the condition. Fails with what that throws, or times out: UNAVAILABLE. */
     public CompletableFuture<ClusterState> awaitState(Predicate<ClusterState> condition, Duration timeout) {
-        throw new UnsupportedOperationException();
+        return control.await(condition, timeout.toMillis());
     }
 
     /** Brings the state up to date, and returns the dataset. */
     public CompletableFuture<Dataset> describe(String dataset) {
-        throw new UnsupportedOperationException();
+        return control.sync(TarnClient.CONNECT_TIMEOUT_MS).thenApply(state -> States.requireDataset(state, dataset, 0));
     }
 
     /** Sends any command, and completes with a state that includes it. */
     public CompletableFuture<ClusterState> submit(Command command) {
-        throw new UnsupportedOperationException();
+        return commands.submit(command, Commands.TIMEOUT_MS);
     }
 
     /** A random id that is never 0, for a dataset, a push or an attempt. */
     public long newId() {
-        throw new UnsupportedOperationException();
+        synchronized (random) {
+            return random.nextLong(1, Long.MAX_VALUE);
+        }
     }
 
     /** Completes once the healthy regions serve the new dataset. The schema is Avro's JSON for the whole row. */
     public CompletableFuture<Dataset> createDataset(DatasetSpec spec, @Nullable String schema) {
-        throw new UnsupportedOperationException();
+        CreateDataset.Builder create = CreateDataset.newBuilder().setSpec(spec);
+        if (schema != null) {
+            create.setSchema(schema);
+        }
+        return submit(Command.newBuilder().setDataset(spec.getName()).setDatasetId(newId()).setCreateDataset(create).build())
+                .thenCompose(state -> awaitServed(spec.getName(), 0, SERVED_TIMEOUT));
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
-        throw new UnsupportedOperationException();
+        return describe(dataset)
+                .thenCompose(found -> submit(Command.newBuilder().setDataset(dataset).setDatasetId(found.getId()).setDeleteDataset(NOTHING).build()))
+                .thenAccept(state -> {});
     }
 
     /** Registers a schema, unless the dataset has it already. An incompatible one is refused. */
     public CompletableFuture<Dataset> addSchema(String dataset, String schema) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setAddSchema(schema));
     }
 
     public CompletableFuture<Dataset> beginPush(String dataset, BeginPush push) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setBeginPush(push));
     }
 
     /** Shows that the pusher is alive. */
     public CompletableFuture<Dataset> touchPush(String dataset, long pushId) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setTouchPush(pushId));
     }
 
     public CompletableFuture<Dataset> sealPush(String dataset, SealPush seal) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setSealPush(seal));
     }
 
     /** Lets a held push be activated. */
     public CompletableFuture<Dataset> releasePush(String dataset, long pushId) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setReleasePush(pushId));
     }
 
     public CompletableFuture<Dataset> abortPush(String dataset, long pushId, String reason) {
-        throw new UnsupportedOperationException();
+        PushFailure.Builder failure = PushFailure.newBuilder().setMessage(reason);
+        return change(dataset, Command.newBuilder().setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
     }
 
     /** Serves the previous base again, and completes with its new number once the healthy regions serve it. */
     public CompletableFuture<Long> rollBack(String dataset) {
-        throw new UnsupportedOperationException();
+        return describe(dataset).thenCompose(found -> {
+            long from = States.currentVersion(found).getNumber();
+            return commands.submit(found, Command.newBuilder().setRollBackFrom(from), Commands.TIMEOUT_MS)
+                    .thenCompose(changed -> awaitServed(dataset, from + 1, SERVED_TIMEOUT))
+                    .thenApply(served -> from + 1);
+        });
     }
 
     /** Completes once all healthy regions serve the version or a later one. */
     public CompletableFuture<Dataset> awaitServed(String dataset, long version, Duration timeout) {
-        throw new UnsupportedOperationException();
+        return awaitState(state -> served(state, States.requireDataset(state, dataset, 0), version), timeout)
+                .handle((state, failure) -> {
+                    if (failure == null) {
+                        return States.requireDataset(state, dataset, 0);
+                    }
+                    TarnException cause = TarnException.from(failure);
+                    throw cause.code() != ErrorCode.UNAVAILABLE ? cause : new TarnException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "Not all healthy regions serve version " + version + " of " + dataset + " yet. " + cause.getMessage(),
+                            cause);
+                });
+    }
+
+    private static boolean served(ClusterState state, Dataset dataset, long version) {
+        return dataset.getVersionsList().stream()
+                .anyMatch(kept -> kept.getNumber() >= version && States.served(state, dataset.getId(), kept.getActivatedOffset() + 1));
     }
 
     public CompletableFuture<Dataset> setQuota(String dataset, Quota quota) {
-        throw new UnsupportedOperationException();
+        return change(dataset, Command.newBuilder().setSetQuota(quota));
     }
 
     /** Moves clients away from a region, or back. */
     public CompletableFuture<ClusterState> setRegionDrained(String region, boolean drained) {
-        throw new UnsupportedOperationException();
+        return submit(Command.newBuilder().setDrainRegion(SetDrained.newBuilder().setName(region).setDrained(drained)).build());
     }
 
     public CompletableFuture<ClusterState> setServerDrained(String server, boolean drained) {
-        throw new UnsupportedOperationException();
+        return submit(Command.newBuilder().setDrainServer(SetDrained.newBuilder().setName(server).setDrained(drained)).build());
     }
 
     public CompletableFuture<ClusterState> removeServer(String server) {
-        throw new UnsupportedOperationException();
+        return submit(Command.newBuilder().setRemoveServer(server).build());
     }
 
     public CompletableFuture<DatasetStatus> status(String dataset) {
-        throw new UnsupportedOperationException();
+        return describe(dataset).thenApply(found -> DatasetStatus.of(state(), found));
     }
 
     /** Compares all live replicas in all regions at one position per partition. Writes may go on meanwhile. */
     public CompletableFuture<VerifyReport> verify(String dataset) {
-        throw new UnsupportedOperationException();
+        return describe(dataset).thenCompose(found -> new Verifier(transport, state(), found).run());
+    }
+
+    private CompletableFuture<Dataset> change(String dataset, Command.Builder action) {
+        return describe(dataset).thenCompose(found -> commands.submit(found, action, Commands.TIMEOUT_MS));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.control.States;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
@@ -21,12 +22,12 @@ public record DatasetStatus(long version, List<Partition> partitions) {
         for (int id = 0; id < dataset.getSpec().getPartitions(); id++) {
             Map<String, Replicas> regions = new TreeMap<>();
             for (String region : dataset.getPlacementsMap().keySet()) {
-                List<Server> line = States.replicas(state, dataset, region, id);
+                List<Server> line = Placements.replicas(state, dataset, region, id);
                 String leader = line.stream().filter(Server::getUp).map(Server::getName).findFirst().orElse(null);
                 regions.put(region, new Replicas(leader, line.stream().map(Server::getName).toList()));
             }
             partitions.add(new Partition(id, regions));
         }
-        return new DatasetStatus(States.current(dataset).getNumber(), partitions);
+        return new DatasetStatus(States.currentVersion(dataset).getNumber(), partitions);
     }
 }

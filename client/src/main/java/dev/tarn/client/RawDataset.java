@@ -89,6 +89,6 @@ public final class RawDataset {
      * @param writes encodes the batch. If it throws, it is called once more with a dataset that is up to date.
      */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes, @Nullable Session session) {
-        return writer.write(name, writes, session);
+        return writer.write(name, List.of(), writes, session);
     }
 }

@@ -1,36 +1,96 @@
 package dev.tarn.client;
 
+import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
+import dev.tarn.net.NettyTransport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
 
-/** A connection to a cluster from one region. It is thread-safe; one is enough for a process. */
+/**
+ * A connection to a cluster from one region. It is thread-safe, and one is enough for a process. Its futures complete
+ * on its own threads, so what is chained to them must not block.
+ */
 public final class TarnClient implements AutoCloseable {
-    /** Returns once the client has the routing map. Throws UNAVAILABLE if no node gives it. */
+    static final long CONNECT_TIMEOUT_MS = 10_000;
+    /** How long {@link #connect} waits for the slowest of the region's servers. */
+    private static final long WARM_UP_MS = 200;
+
+    private final Lifetime lifetime = new Lifetime();
+    private final Loop loop;
+    private final Log log;
+    private final Runnable closeParts;
+    private final ControlView control;
+    private final Peers peers;
+    private final Reader reader;
+    private final Writer writer;
+    private final Admin admin;
+
+    private TarnClient(
+            ClusterConfig cluster, String region, Loop loop, Transport transport, Log log, RandomGenerator random, Runnable closeParts) {
+        this.loop = loop;
+        this.log = log;
+        this.closeParts = closeParts;
+        control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
+        peers = new Peers(region, loop, transport);
+        Router router = new Router(region, peers, control.follower);
+        Commands commands = new Commands(control, loop, transport, lifetime);
+        reader = new Reader(loop, transport, control, router, lifetime, random.nextInt());
+        writer = new Writer(loop, log, control, commands, lifetime);
+        admin = new Admin(control, commands, transport, random);
+        control.follower.addListener(state -> router.update());
+        control.follower.start();
+        loop.execute(this::probeSuspects);
+    }
+
+    /** Returns once the client has the routing map and its connections. Throws UNAVAILABLE if no node answers. */
     public static TarnClient connect(Path clusterFile, String region) {
-        throw new UnsupportedOperationException();
+        return connect(ClusterFile.read(clusterFile), region);
     }
 
     public static TarnClient connect(ClusterConfig cluster, String region) {
-        throw new UnsupportedOperationException();
+        TarnClient client = start(cluster, region);
+        try {
+            return await(client.connected());
+        } catch (TarnException e) {
+            client.close();
+            throw e;
+        }
     }
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */
     public static TarnClient start(ClusterConfig cluster, String region) {
-        throw new UnsupportedOperationException();
+        checkRegion(cluster, region);
+        int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+        NettyTransport transport = new NettyTransport(cluster, threads);
+        Log log = new KafkaLog(cluster, region);
+        return new TarnClient(cluster, region, transport.loop(), transport, log, new SecureRandom(), () -> {
+            try (transport) {
+                log.close();
+            }
+        });
     }
 
     /** A client on the given parts, such as a simulation's. Closing it closes none of them. */
     public static TarnClient start(
             ClusterConfig cluster, String region, Loop loop, Transport transport, Log log, RandomGenerator random) {
-        throw new UnsupportedOperationException();
+        checkRegion(cluster, region);
+        return new TarnClient(cluster, region, loop, transport, log, random, () -> {});
+    }
+
+    private static void checkRegion(ClusterConfig cluster, String region) {
+        if (!cluster.regions().contains(region)) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "The cluster has no region named " + region + "; it has " + String.join(", ", cluster.regions()));
+        }
     }
 
     /** Waits for any of the client's futures, and throws its failure as a TarnException. */
@@ -45,25 +105,53 @@ public final class TarnClient implements AutoCloseable {
         }
     }
 
+    /** What {@link #connect} waits for. Requests that are made earlier wait for the routing map themselves. */
+    public CompletableFuture<TarnClient> connected() {
+        return control.awaitReady(CONNECT_TIMEOUT_MS).thenCompose(state -> {
+            CompletableFuture<TarnClient> warm = lifetime.bound(new CompletableFuture<>());
+            loop.schedule(WARM_UP_MS, () -> warm.complete(this));
+            var unused = peers.greet(state).thenRun(() -> warm.complete(this));
+            return warm;
+        });
+    }
+
     /** Whether the client has a routing map. */
     public boolean ready() {
-        throw new UnsupportedOperationException();
+        return control.ready();
     }
 
     /** A dataset's keys and values as bytes. The handle is cheap, and follows the name if the dataset is replaced. */
     public RawDataset raw(String dataset) {
-        throw new UnsupportedOperationException();
+        return new RawDataset(dataset, reader, writer);
+    }
+
+    /** A dataset of Avro records. The handle is cheap, and follows the name if the dataset is replaced. */
+    public RecordDataset records(String dataset) {
+        return new RecordDataset(dataset, reader, writer);
     }
 
     public Admin admin() {
-        throw new UnsupportedOperationException();
+        return admin;
     }
 
     /** The log, for a push. It connects on first use, and closes with the client. */
     public Log log() {
-        throw new UnsupportedOperationException();
+        return log;
     }
 
+    private void probeSuspects() {
+        if (!lifetime.closed()) {
+            loop.schedule(Peers.PROBE_PERIOD_MS, this::probeSuspects);
+            peers.probeSuspects();
+        }
+    }
+
+    /** Fails the requests that are under way. Wait for writes first, or their outcome may be unknown. */
     @Override
-    public void close() {}
+    public void close() {
+        control.follower.close();
+        lifetime.close();
+        reader.sweep();
+        closeParts.run();
+    }
 }

@@ -1,5 +1,8 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.ErrorCode;
+import java.util.Collections;
+import java.util.Objects;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,28 @@ public record WriteResult(
 
     static WriteResult refused(TarnException cause) {
         return new WriteResult(Outcome.REFUSED, List.of(), cause);
+    }
+
+    /** From each write's failure, which is null if it was saved. */
+    static WriteResult of(List<@Nullable TarnException> failures) {
+        List<Outcome> outcomes = failures.stream().map(WriteResult::outcomeOf).toList();
+        TarnException first = failures.stream().filter(Objects::nonNull).findFirst().orElse(null);
+        if (first == null) {
+            return new WriteResult(Outcome.SAVED, outcomes, null);
+        }
+        if (Collections.frequency(outcomes, Outcome.REFUSED) == outcomes.size()) {
+            return new WriteResult(Outcome.REFUSED, outcomes, first);
+        }
+        String message = Collections.frequency(outcomes, Outcome.SAVED) + " of " + outcomes.size()
+                + " writes are known to be saved: " + first.getMessage();
+        return new WriteResult(Outcome.UNKNOWN, outcomes, new TarnException(ErrorCode.OUTCOME_UNKNOWN, message, first));
+    }
+
+    private static Outcome outcomeOf(@Nullable TarnException failure) {
+        if (failure == null) {
+            return Outcome.SAVED;
+        }
+        return failure.code() == ErrorCode.OUTCOME_UNKNOWN ? Outcome.UNKNOWN : Outcome.REFUSED;
     }
 
     public boolean saved() {

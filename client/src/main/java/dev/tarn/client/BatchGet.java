@@ -1,0 +1,230 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how one batch-get goes on: which version to read, and when to hedge, fail over, pause or give up. Events go
+ * in, and {@link #next} says what to do. Not thread-safe; {@link RunningGet} drives it.
+ *
+ * <p>It reads the newest version that anyone has shown it. When a key has tried every replica, the whole request falls
+ * back to an older version if the replicas lack this one and the session allows. Otherwise it pauses and starts over.
+ */
+final class BatchGet {
+    /** Past its due time by this much, a part whose server has said nothing at all has failed. */
+    private static final long SILENCE_MS = 250;
+    /** Past this age, a part has failed even if its server answers others. */
+    private static final long STALL_MS = 2000;
+
+    private static final long BAD_LAG_MS = 5000;
+    private static final long SHUN_MS = 1000;
+    private static final long SHUN_OVERLOADED_MS = 50;
+    private static final long FIRST_PAUSE_MS = 8;
+    private static final long MAX_PAUSE_MS = 256;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Batch batch;
+    private final long deadlineMs;
+    private final RetryBudget budget;
+    private final List<RegionPace> unreached = new ArrayList<>();
+
+    private Route route;
+    private VersionRead read;
+    private long newestVersion;
+    private int salt;
+    private long pauseMs = FIRST_PAUSE_MS;
+    private long resumeAtMs = NEVER;
+    private boolean backingOff;
+    private boolean sessionAhead;
+    private @Nullable TarnException lastFailure;
+
+    BatchGet(Batch batch, Route route, long deadlineMs, RetryBudget budget, int salt) {
+        this.batch = batch;
+        this.route = route;
+        this.deadlineMs = deadlineMs;
+        this.budget = budget;
+        this.salt = salt;
+        newestVersion = Math.max(route.newestVersion.get(), batch.versionFloor);
+        read = new VersionRead(newestVersion, batch.partitions);
+    }
+
+    VersionRead read() {
+        return read;
+    }
+
+    Route route() {
+        return route;
+    }
+
+    boolean fellBack() {
+        return read.version < newestVersion;
+    }
+
+    void reroute(Route latest) {
+        route = latest;
+        read.startOver();
+    }
+
+    /** The parts to send now. Throws when the request has failed. */
+    List<Part> next(long nowMs) {
+        if (nowMs >= deadlineMs) {
+            throw timeout();
+        }
+        if (nowMs >= resumeAtMs) {
+            resume();
+        }
+        List<Part> parts = plan(nowMs);
+        while (read.isStuckOnVersion() && route.versionBefore(read.version) >= batch.versionFloor) {
+            moveTo(route.versionBefore(read.version));
+            parts = plan(nowMs);
+        }
+        if (read.isStuck()) {
+            pause(nowMs);
+        }
+        return parts;
+    }
+
+    /** Plans again for keys that went to a server that is down, since those don't wait. */
+    private List<Part> plan(long nowMs) {
+        if (backingOff || !read.hasUnsent()) {
+            return List.of();
+        }
+        List<Part> parts = read.plan(route, nowMs, unreached, salt++);
+        while (read.hasUnsent()) {
+            parts.addAll(read.plan(route, nowMs, unreached, salt++));
+        }
+        return parts;
+    }
+
+    /** When {@link #onTimer} is next needed. */
+    long wakeAtMs() {
+        long wakeAtMs = Math.min(deadlineMs, resumeAtMs);
+        for (Part part : read.waiting) {
+            wakeAtMs = Math.min(wakeAtMs, part.dueMs);
+        }
+        return wakeAtMs;
+    }
+
+    void onReply(VersionRead origin, Part part, GetReply reply, long nowMs) {
+        if (reply.lagMs() > BAD_LAG_MS || isCatchingUp(reply)) {
+            part.peer().shunUntil(nowMs + SHUN_MS);
+        }
+        if (reply.currentVersion() > newestVersion) {
+            newestVersion = reply.currentVersion();
+            route.newestVersion.accumulateAndGet(newestVersion, Math::max);
+            moveTo(newestVersion);
+        } else if (origin == read) {
+            read.accept(part, reply);
+            Limits.check("The size in bytes of a batch-get's values", read.valueBytes, Limits.REQUEST_BYTES);
+        }
+    }
+
+    private static boolean isCatchingUp(GetReply reply) {
+        for (Outcome outcome : reply.outcomes()) {
+            if (outcome == Outcome.NOT_SERVING) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Throws if no other replica would do better. */
+    void onFailure(VersionRead origin, Part part, TarnException failure, long nowMs) {
+        lastFailure = failure;
+        switch (failure.code()) {
+            case INVALID, TOO_LARGE, UNAUTHENTICATED, FORBIDDEN -> throw failure;
+            case OVERLOADED -> {
+                part.peer().shunUntil(nowMs + SHUN_OVERLOADED_MS);
+                if (origin == read && !part.released) {
+                    backOff(failure, nowMs);
+                }
+            }
+            case UNAVAILABLE, NOT_FOUND -> {}
+            default -> part.peer().shunUntil(nowMs + SHUN_MS);
+        }
+        origin.release(part);
+    }
+
+    /** A retry after shedding waits, and is paid for. It starts over, so that it stays in the region. */
+    private void backOff(TarnException overloaded, long nowMs) {
+        if (!budget.spend()) {
+            throw overloaded;
+        }
+        backingOff = true;
+        pause(nowMs);
+    }
+
+    void onTimer(long nowMs) {
+        for (Part part : List.copyOf(read.waiting)) {
+            if (nowMs >= part.dueMs) {
+                onOverdue(part, nowMs);
+            }
+        }
+    }
+
+    private void onOverdue(Part part, long nowMs) {
+        Peer peer = part.peer();
+        long ageMs = nowMs - part.sentMs;
+        boolean silent = peer.silentSince(part.sentMs);
+        boolean dead = silent && ageMs >= peer.pace.patienceMs() + SILENCE_MS;
+        peer.suspect(dead ? Penalty.DOWN : silent ? Penalty.SILENT : Penalty.SLOW, nowMs);
+        if (silent && part.replica.remote()) {
+            unreached.add(peer.pace);
+        }
+        // Failing over is always allowed; only a hedge needs the budget.
+        if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || budget.spend()))) {
+            read.release(part);
+        } else {
+            part.dueMs = nowMs + Math.max(1, ageMs / 2);
+        }
+    }
+
+    private void pause(long nowMs) {
+        if (resumeAtMs == NEVER) {
+            resumeAtMs = nowMs + pauseMs / 2 + Math.floorMod(salt, pauseMs / 2);
+            pauseMs = Math.min(MAX_PAUSE_MS, 2 * pauseMs);
+        }
+    }
+
+    private void resume() {
+        sessionAhead = isSessionAhead();
+        resumeAtMs = NEVER;
+        backingOff = false;
+        unreached.clear();
+        newestVersion = Math.max(newestVersion, route.newestVersion.get());
+        if (fellBack()) {
+            moveTo(newestVersion);
+        } else {
+            read.startOver();
+        }
+    }
+
+    private void moveTo(long version) {
+        read = new VersionRead(version, batch.partitions);
+    }
+
+    private boolean isSessionAhead() {
+        return read.sawBehind() || (read.sawNoVersion() && read.version > 0 && read.version == batch.versionFloor);
+    }
+
+    private TarnException timeout() {
+        String name = route.dataset.getSpec().getName();
+        if (sessionAhead || isSessionAhead()) {
+            return new TarnException(
+                    ErrorCode.SESSION_AHEAD,
+                    "No replica of " + name + " that could be reached in time has caught up with the session");
+        }
+        if (lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED) {
+            return lastFailure;
+        }
+        String cause = lastFailure == null ? "" : ". The last failure was: " + lastFailure.getMessage();
+        return new TarnException(
+                ErrorCode.UNAVAILABLE, "No replica of " + name + " could answer in time" + cause, lastFailure);
+    }
+}

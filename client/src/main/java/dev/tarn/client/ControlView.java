@@ -1,0 +1,175 @@
+package dev.tarn.client;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.OffsetRecord;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.StateUpdate;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The client's copy of the control state. It comes from servers, so that reads need neither controllers nor the log. */
+final class ControlView {
+    private static final long SYNC_TIMEOUT_MS = 500;
+    private static final long CATCH_UP_TIMEOUT_MS = 3000;
+    private static final int SYNC_SOURCES = 3;
+
+    final StateFollower follower;
+
+    private final ClusterConfig cluster;
+    private final String region;
+    private final Transport transport;
+    private final Lifetime lifetime;
+    private final int salt;
+
+    private CompletableFuture<?> runningSync = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<ClusterState> nextSync;
+
+    /** The salt spreads clients over the servers. */
+    ControlView(ClusterConfig cluster, String region, Loop loop, Transport transport, Lifetime lifetime, int salt) {
+        this.cluster = cluster;
+        this.region = region;
+        this.transport = transport;
+        this.lifetime = lifetime;
+        this.salt = salt;
+        follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY);
+    }
+
+    ClusterState state() {
+        return follower.state();
+    }
+
+    boolean ready() {
+        return state().getNextOffset() > 0;
+    }
+
+    CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
+        return lifetime.bound(follower.await(condition, timeoutMs));
+    }
+
+    /** Completes once there is any state. */
+    CompletableFuture<ClusterState> awaitReady(long timeoutMs) {
+        return await(state -> state.getNextOffset() > 0, timeoutMs).exceptionally(failure -> {
+            throw lifetime.closed() ? Lifetime.closedError() : unreachable();
+        });
+    }
+
+    private TarnException unreachable() {
+        TarnException cause = follower.lastFailure().orElse(null);
+        return new TarnException(
+                cause == null ? ErrorCode.UNAVAILABLE : cause.code(),
+                "No server or controller of the cluster gave its state. Is the cluster up?"
+                        + (cause == null ? "" : " The last failure was: " + cause.getMessage()),
+                cause);
+    }
+
+    /** Completes with a state that has every change that a server knew when this was called, if one can be reached. */
+    CompletableFuture<ClusterState> sync(long timeoutMs) {
+        return ready() ? joinNextSync() : awaitReady(timeoutMs);
+    }
+
+    /** Callers share the next round, since the running one may have been answered before they came. */
+    private CompletableFuture<ClusterState> joinNextSync() {
+        CompletableFuture<ClusterState> round = new CompletableFuture<>();
+        CompletableFuture<?> previous;
+        synchronized (this) {
+            if (nextSync != null) {
+                return nextSync;
+            }
+            nextSync = round;
+            previous = runningSync;
+            runningSync = round;
+        }
+        var unused = previous.thenCompose(done -> {
+                    synchronized (this) {
+                        nextSync = null;
+                    }
+                    return latestOffset();
+                })
+                .thenCompose(offset -> await(state -> state.getNextOffset() >= offset, CATCH_UP_TIMEOUT_MS))
+                .whenComplete((state, failure) -> round.complete(state()));
+        return round;
+    }
+
+    /** Asks a few servers at once and takes the first answer, so that a silent one costs nothing. */
+    private CompletableFuture<Long> latestOffset() {
+        Call call = Call.newBuilder().setSyncState(SyncState.newBuilder().setNextOffset(state().getNextOffset())).build();
+        CompletableFuture<Long> first = new CompletableFuture<>();
+        var unused = CompletableFuture.allOf(sources().stream()
+                        .limit(SYNC_SOURCES)
+                        .map(address -> transport
+                                .call(address, call, SYNC_TIMEOUT_MS)
+                                .thenAccept(reply -> first.complete(offsetAfterChanges(reply.getStateUpdate()))))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((done, failure) -> first.complete(0L));
+        return first;
+    }
+
+    /** Heartbeats are left out: they don't wake the follower's poll, so waiting for one would be slow. */
+    private static long offsetAfterChanges(StateUpdate update) {
+        long offset = update.getSnapshot().getNextOffset();
+        for (OffsetRecord record : update.getRecordsList()) {
+            if (!record.getRecord().getDecision().hasHeartbeat()) {
+                offset = record.getOffset() + 1;
+            }
+        }
+        return offset;
+    }
+
+    /** Our region's servers, then the others', then the controllers. */
+    private List<String> sources() {
+        List<String> regions = regionsFromOurs();
+        Set<String> sources = new LinkedHashSet<>();
+        regions.forEach(name -> sources.addAll(servers(name)));
+        regions.forEach(name -> cluster.nodes(Role.CONTROLLER, name).forEach(node -> sources.add(node.address())));
+        return List.copyOf(sources);
+    }
+
+    private List<String> servers(String inRegion) {
+        List<String> addresses = new ArrayList<>(
+                States.servers(state(), inRegion).stream().filter(Server::getUp).map(Server::getAddress).toList());
+        if (addresses.isEmpty()) {
+            cluster.nodes(Role.SERVER, inRegion).forEach(node -> addresses.add(node.address()));
+        }
+        Collections.rotate(addresses, salt);
+        return addresses;
+    }
+
+    /** Controllers, the likeliest to answer first: those of live regions, and ours before the others. */
+    List<String> controllers() {
+        ClusterState state = state();
+        List<String> alive = new ArrayList<>();
+        List<String> rest = new ArrayList<>();
+        for (String name : regionsFromOurs()) {
+            if (States.alive(state, name)) {
+                alive.add(state.getRegionsOrThrow(name).getControllerAddress());
+            }
+            cluster.nodes(Role.CONTROLLER, name).stream().map(NodeConfig::address).forEach(rest::add);
+        }
+        alive.addAll(rest);
+        return alive.stream().distinct().toList();
+    }
+
+    private List<String> regionsFromOurs() {
+        List<String> regions = new ArrayList<>(cluster.regions());
+        Collections.rotate(regions, -regions.indexOf(region));
+        return regions;
+    }
+}

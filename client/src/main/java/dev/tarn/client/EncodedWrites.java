@@ -1,0 +1,71 @@
+package dev.tarn.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.ValueCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A batch of writes as log records. Making one checks them all. */
+final class EncodedWrites {
+    final Dataset dataset;
+    final byte[][] records;
+    final int[] partitions;
+
+    private final DatasetCodec codec;
+    private final Map<Integer, Long> fingerprints = new HashMap<>();
+
+    EncodedWrites(Dataset dataset, List<Write> writes) {
+        Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
+        this.dataset = dataset;
+        codec = DatasetCodec.of(dataset);
+        records = new byte[writes.size()][];
+        partitions = new int[writes.size()];
+        long bytes = 0;
+        int index = 0;
+        for (Write write : writes) {
+            byte[] key = write.record().getKey().toByteArray();
+            Limits.checkKey(key);
+            partitions[index] = KeyHash.partition(KeyHash.of(key), dataset.getSpec().getPartitions());
+            records[index++] = checked(write.record()).toByteArray();
+            bytes += key.length + valueBytes(write.record());
+            Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
+        }
+    }
+
+    private static int valueBytes(StreamRecord record) {
+        return record.hasSet() ? record.getSet().getSerializedSize() : record.getPut().size();
+    }
+
+    private StreamRecord checked(StreamRecord record) {
+        Limits.check("A value's size in bytes", valueBytes(record), Limits.VALUE_BYTES);
+        if (record.hasSet()) {
+            if (codec.isBytes()) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "Dataset " + dataset.getSpec().getName() + " holds opaque bytes, which have no fields to set");
+            }
+            codec.updates().validate(record.getSet());
+            return withFingerprint(record, record.getSet().getSchemaId());
+        }
+        if (record.hasPut() && !codec.isBytes()) {
+            codec.values().validate(record.getPut().asReadOnlyByteBuffer());
+            return withFingerprint(record, ValueCodec.schemaId(record.getPut().asReadOnlyByteBuffer()));
+        }
+        return record;
+    }
+
+    private StreamRecord withFingerprint(StreamRecord record, int schemaId) {
+        long fingerprint =
+                fingerprints.computeIfAbsent(schemaId, id -> KeyHash.of(dataset.getSchemas(id - 1).getBytes(UTF_8)));
+        return record.toBuilder().setSchemaFingerprint(fingerprint).build();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.tarn.client;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What this client has observed of one server. Any thread may report. Trouble raises the suspicion at once; an answer
+ * lowers it to SLOW, and only a probe that is answered in time clears it.
+ */
+final class Peer {
+    private static final long MIN_PROBE_GAP_MS = 20;
+    private static final long MAX_PROBE_GAP_MS = 1000;
+
+    final int id;
+    final String address;
+    final RegionPace pace;
+    final AtomicInteger inFlight = new AtomicInteger();
+
+    private volatile int suspicion = Penalty.NONE;
+    private volatile long heardMs = Long.MIN_VALUE;
+    private volatile long shunnedUntilMs = Long.MIN_VALUE;
+
+    private long probeGapMs = MIN_PROBE_GAP_MS;
+    private long nextProbeMs = Long.MIN_VALUE;
+    private long relapseBeforeMs = Long.MIN_VALUE;
+    private boolean probing;
+
+    Peer(int id, String address, RegionPace pace) {
+        this.id = id;
+        this.address = address;
+        this.pace = pace;
+    }
+
+    int penalty(long nowMs) {
+        return suspicion + (nowMs < shunnedUntilMs ? Penalty.SHUNNED : Penalty.NONE);
+    }
+
+    boolean down() {
+        return suspicion == Penalty.DOWN;
+    }
+
+    boolean silentSince(long timeMs) {
+        return heardMs <= timeMs;
+    }
+
+    void heard(long nowMs) {
+        if (heardMs != nowMs) {
+            heardMs = nowMs;
+        }
+        if (suspicion > Penalty.SLOW) {
+            suspicion = Penalty.SLOW;
+        }
+    }
+
+    /** Prefers other replicas for a while, of a server that answers but not usefully. */
+    void shunUntil(long timeMs) {
+        shunnedUntilMs = timeMs;
+    }
+
+    /** The level is SLOW, SILENT or DOWN. A server that relapses soon after it was cleared waits longer each time. */
+    synchronized void suspect(int level, long nowMs) {
+        if (suspicion == Penalty.NONE) {
+            probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
+            putOffProbe(nowMs);
+        }
+        suspicion = Math.max(suspicion, level);
+    }
+
+    /** Whether to send a probe now. If so, {@link #probed} must follow. */
+    boolean startProbe(long nowMs) {
+        if (suspicion == Penalty.NONE) {
+            return false;
+        }
+        synchronized (this) {
+            boolean due = !probing && nowMs >= nextProbeMs;
+            probing |= due;
+            return due;
+        }
+    }
+
+    synchronized void probed(boolean answered, long sentMs, long nowMs) {
+        probing = false;
+        if (!answered) {
+            suspicion = Penalty.DOWN;
+            putOffProbe(nowMs);
+        } else if (nowMs - sentMs > pace.patienceMs()) {
+            heard(nowMs);
+            putOffProbe(nowMs);
+        } else {
+            suspicion = Penalty.NONE;
+            relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
+        }
+    }
+
+    private void putOffProbe(long nowMs) {
+        nextProbeMs = nowMs + probeGapMs;
+        probeGapMs = Math.min(MAX_PROBE_GAP_MS, 2 * probeGapMs);
+    }
+}

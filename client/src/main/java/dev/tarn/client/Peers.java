@@ -1,0 +1,91 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.control.States;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The servers that this client knows. It probes those under suspicion, so that no request has to find them well. */
+final class Peers {
+    static final long PROBE_PERIOD_MS = 20;
+    private static final long PROBE_TIMEOUT_MS = 1000;
+    /** A get of no keys from no dataset. It takes the same path as a real one, and any answer shows life. */
+    private static final GetRequest PROBE = new GetRequest(0, 0, new byte[0][], new long[0], 0, null);
+
+    private final String region;
+    private final Loop loop;
+    private final Transport transport;
+    private final Map<String, Peer> byAddress = new LinkedHashMap<>();
+    private final Map<String, RegionPace> paces = new HashMap<>();
+    private Set<String> warmed = Set.of();
+    private int nextId;
+
+    Peers(String region, Loop loop, Transport transport) {
+        this.region = region;
+        this.loop = loop;
+        this.transport = transport;
+    }
+
+    synchronized Peer of(Server server) {
+        RegionPace pace = paces.computeIfAbsent(server.getRegion(), name -> new RegionPace(name.equals(region)));
+        return byAddress.computeIfAbsent(server.getAddress(), address -> new Peer(nextId++, address, pace));
+    }
+
+    /** Forgets servers that have left, and connects to those of our region that have come up. */
+    synchronized void update(ClusterState state) {
+        byAddress.keySet().retainAll(state.getServersMap().values().stream().map(Server::getAddress).collect(Collectors.toSet()));
+        Set<String> up = new HashSet<>();
+        for (Server server : localServers(state)) {
+            up.add(server.getAddress());
+            if (!warmed.contains(server.getAddress())) {
+                transport.warm(server.getAddress());
+            }
+        }
+        warmed = up;
+    }
+
+    /** Completes once each server of our region has answered a probe or failed to. */
+    CompletableFuture<Void> greet(ClusterState state) {
+        return CompletableFuture.allOf(
+                localServers(state).stream().map(server -> probe(of(server))).toArray(CompletableFuture<?>[]::new));
+    }
+
+    void probeSuspects() {
+        List<Peer> due = new ArrayList<>();
+        long nowMs = loop.nowMs();
+        synchronized (this) {
+            for (Peer peer : byAddress.values()) {
+                if (peer.startProbe(nowMs)) {
+                    due.add(peer);
+                }
+            }
+        }
+        due.forEach(this::probe);
+    }
+
+    private CompletableFuture<?> probe(Peer peer) {
+        long sentMs = loop.nowMs();
+        return transport.get(peer.address, PROBE, PROBE_TIMEOUT_MS).handle((reply, failure) -> {
+            boolean answered = failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE;
+            peer.probed(answered, sentMs, loop.nowMs());
+            return answered;
+        });
+    }
+
+    private List<Server> localServers(ClusterState state) {
+        return States.servers(state, region).stream().filter(Server::getUp).toList();
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tarn.client;
+
+/** Reasons to prefer another replica. They add up, the lowest sum wins, and no sum rules a replica out. */
+final class Penalty {
+    static final int NONE = 0;
+    /** An answer was overdue. */
+    static final int SLOW = 1;
+    /** It lags badly, is catching up, or is shedding load. */
+    static final int SHUNNED = 2;
+    /** An answer is overdue, and nothing else has come from it meanwhile. */
+    static final int SILENT = 4;
+    /** It is in another region. That outweighs all of the above together, so a hiccup never sends reads abroad. */
+    static final int REMOTE = 8;
+    /** The control state calls it or its region drained, unhealthy or behind. */
+    static final int AVOIDED = 16;
+    /** Its region, another than ours, has already kept this request waiting. */
+    static final int UNREACHED_REGION = 32;
+    /** A call failed, it has long been silent, or the control state calls it down. */
+    static final int DOWN = 64;
+
+    private Penalty() {}
+}

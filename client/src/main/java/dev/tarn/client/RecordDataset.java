@@ -1,0 +1,157 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.records.ValueCodec;
+import dev.tarn.records.ValueReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dataset of Avro records. A key is its column's Java value or text, or a List of those for a composite key. A value
+ * is the row without its key columns, under the dataset's newest schema unless {@link #as} or {@link #select} says
+ * otherwise. Reads fail with a TarnException; writes report theirs in the result.
+ */
+public final class RecordDataset {
+    private final String name;
+    private final Reader reader;
+    private final Writer writer;
+    private final @Nullable View view;
+    private final Function<ValueCodec, ValueReader> decoding;
+
+    RecordDataset(String name, Reader reader, Writer writer) {
+        this(name, reader, writer, null, ValueCodec::reader);
+    }
+
+    private RecordDataset(String name, Reader reader, Writer writer, @Nullable View view, Function<ValueCodec, ValueReader> decoding) {
+        this.name = name;
+        this.reader = reader;
+        this.writer = writer;
+        this.view = view;
+        this.decoding = decoding;
+    }
+
+    /** The same dataset, read whole under the caller's own schema of the row or the value. */
+    public RecordDataset as(Schema schema) {
+        return new RecordDataset(name, reader, writer, null, values -> values.reader(schema));
+    }
+
+    /** The same dataset, of which servers return only these fields. */
+    public RecordDataset select(String... fields) {
+        List<String> names = List.of(fields);
+        return new RecordDataset(name, reader, writer, new View.Fields(names), values -> values.reader(names));
+    }
+
+    public ValueResult<GenericRecord> get(Object key) {
+        return get(key, ReadOptions.DEFAULT);
+    }
+
+    public ValueResult<GenericRecord> get(Object key, ReadOptions options) {
+        return getAll(Collections.singletonList(key), options).only();
+    }
+
+    public CompletableFuture<ValueResult<GenericRecord>> getAsync(Object key, ReadOptions options) {
+        return getAllAsync(Collections.singletonList(key), options).thenApply(ReadResult::only);
+    }
+
+    public ReadResult<GenericRecord> getAll(List<?> keys) {
+        return getAll(keys, ReadOptions.DEFAULT);
+    }
+
+    public ReadResult<GenericRecord> getAll(List<?> keys, ReadOptions options) {
+        return await(getAllAsync(keys, options));
+    }
+
+    /** Each record is decoded when it is first taken from the result. */
+    public CompletableFuture<ReadResult<GenericRecord>> getAllAsync(List<?> keys, ReadOptions options) {
+        return read(keys, view, options)
+                .thenApply(raw -> raw.withValues(new LazyRecords(raw.values(), decoding.apply(codec(raw.dataset()).values()))));
+    }
+
+    /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */
+    public Scores score(List<?> keys, String field, View.Metric metric, float[] query) {
+        return await(scoreAsync(keys, field, metric, query, ReadOptions.DEFAULT));
+    }
+
+    public CompletableFuture<Scores> scoreAsync(List<?> keys, String field, View.Metric metric, float[] query, ReadOptions options) {
+        return read(keys, new View.Score(field, metric, query.clone()), options).thenApply(Scores::of);
+    }
+
+    private CompletableFuture<ReadResult<byte[]>> read(List<?> keys, @Nullable View wanted, ReadOptions options) {
+        List<?> copy = new ArrayList<>(keys);
+        return reader.read(name, dataset -> encode(copy, wanted, codec(dataset)), wanted, options);
+    }
+
+    private static List<byte[]> encode(List<?> keys, @Nullable View wanted, DatasetCodec codec) {
+        if (wanted != null) {
+            // Refuses a field that the dataset lacks before any server is asked.
+            var unused = codec.view(wanted);
+        }
+        KeyCodec keyCodec = codec.keys();
+        List<byte[]> encoded = new ArrayList<>(keys.size());
+        for (Object key : keys) {
+            encoded.add(keyCodec.fromJava(key));
+        }
+        return encoded;
+    }
+
+    /** See {@link RecordWrite#put(GenericRecord)}. */
+    public WriteResult put(GenericRecord row) {
+        return write(List.of(RecordWrite.put(row)));
+    }
+
+    public WriteResult put(Object key, Map<String, ?> fields) {
+        return write(List.of(RecordWrite.put(key, fields)));
+    }
+
+    /** Replaces these fields, and keeps the others. */
+    public WriteResult set(Object key, Map<String, ?> fields) {
+        return write(List.of(RecordWrite.set(key, fields)));
+    }
+
+    public WriteResult delete(Object key) {
+        return write(List.of(RecordWrite.delete(key)));
+    }
+
+    public WriteResult write(List<RecordWrite> writes) {
+        return await(writeAsync(writes));
+    }
+
+    /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */
+    public CompletableFuture<WriteResult> writeAsync(List<RecordWrite> writes) {
+        return writeAsync(writes, null);
+    }
+
+    /** Later reads in the session show the writes that were saved. */
+    public CompletableFuture<WriteResult> writeAsync(List<RecordWrite> writes, @Nullable Session session) {
+        List<RecordWrite> copy = List.copyOf(writes);
+        List<Schema> schemas = copy.stream().map(write -> write.schema).filter(Objects::nonNull).distinct().toList();
+        Function<Dataset, List<Write>> encoder = dataset -> {
+            DatasetCodec codec = codec(dataset);
+            return copy.stream().map(write -> write.encoder.apply(codec)).toList();
+        };
+        return writer.write(name, schemas, encoder, session);
+    }
+
+    private DatasetCodec codec(Dataset dataset) {
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        if (codec.isBytes()) {
+            throw new TarnException(ErrorCode.INVALID, "Dataset " + name + " holds opaque bytes; use TarnClient.raw");
+        }
+        return codec;
+    }
+}

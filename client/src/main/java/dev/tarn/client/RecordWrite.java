@@ -1,0 +1,46 @@
+package dev.tarn.client;
+
+import dev.tarn.records.DatasetCodec;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to one record. Keys are as in {@link RecordDataset}. Don't change a record or a map until its write has
+ * completed.
+ */
+public final class RecordWrite {
+    final @Nullable Schema schema;
+    final Function<DatasetCodec, Write> encoder;
+
+    private RecordWrite(@Nullable Schema schema, Function<DatasetCodec, Write> encoder) {
+        this.schema = schema;
+        this.encoder = encoder;
+    }
+
+    /** Puts a whole row, key columns included. Its schema is registered if it is new and compatible. */
+    public static RecordWrite put(GenericRecord row) {
+        return new RecordWrite(row.getSchema(), codec -> Write.put(codec.keys().fromRow(row), codec.values().fromRecord(row)));
+    }
+
+    /** Puts a record that was read, or any other without key columns that a registered schema can hold. */
+    public static RecordWrite put(Object key, GenericRecord value) {
+        return new RecordWrite(null, codec -> Write.put(codec.keys().fromJava(key), codec.values().fromRecord(value)));
+    }
+
+    /** Puts a record given by its fields. Those left out take their defaults, or null. */
+    public static RecordWrite put(Object key, Map<String, ?> fields) {
+        return new RecordWrite(null, codec -> Write.put(codec.keys().fromJava(key), codec.values().fromJava(fields)));
+    }
+
+    /** Replaces these fields, and keeps the others. */
+    public static RecordWrite set(Object key, Map<String, ?> fields) {
+        return new RecordWrite(null, codec -> Write.set(codec.keys().fromJava(key), codec.updates().fromJava(fields)));
+    }
+
+    public static RecordWrite delete(Object key) {
+        return new RecordWrite(null, codec -> Write.delete(codec.keys().fromJava(key)));
+    }
+}

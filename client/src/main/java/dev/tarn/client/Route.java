@@ -1,0 +1,39 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.control.States;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Where one dataset's partitions can be read, worked out once for each change of the control state. */
+final class Route {
+    /** A read marks the replicas that it has tried in the bits of an int. */
+    static final int MAX_REPLICAS = Integer.SIZE;
+
+    /** The penalty is what the control state says against it. */
+    record Replica(Peer peer, int penalty, boolean remote) {}
+
+    final Dataset dataset;
+    /** By partition, lowest penalty first. */
+    final Replica[][] replicas;
+
+    final int servers;
+    /** For older versions: the last time at which each is known to have been current. */
+    final Map<Long, Long> currentAsOfMs;
+    /** Replies can show a version before the control state does. */
+    final AtomicLong newestVersion;
+
+    Route(Dataset dataset, Replica[][] replicas, int servers, Map<Long, Long> currentAsOfMs) {
+        this.dataset = dataset;
+        this.replicas = replicas;
+        this.servers = servers;
+        this.currentAsOfMs = currentAsOfMs;
+        newestVersion = new AtomicLong(States.currentVersion(dataset).getNumber());
+    }
+
+    /** The highest kept version below this one, or -1. */
+    long versionBefore(long version) {
+        return dataset.getVersionsList().stream().mapToLong(Version::getNumber).filter(number -> number < version).max().orElse(-1);
+    }
+}
