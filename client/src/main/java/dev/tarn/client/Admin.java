@@ -1,10 +1,5 @@
 package dev.tarn.client;
 
-import java.util.random.RandomGenerator;
-import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
@@ -17,9 +12,14 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,13 +75,21 @@ public final class Admin {
         if (schema != null) {
             create.setSchema(schema);
         }
-        return submit(Command.newBuilder().setDataset(spec.getName()).setDatasetId(newId()).setCreateDataset(create).build())
+        return submit(Command.newBuilder()
+                        .setDataset(spec.getName())
+                        .setDatasetId(newId())
+                        .setCreateDataset(create)
+                        .build())
                 .thenCompose(state -> awaitServed(spec.getName(), 0, SERVED_TIMEOUT));
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
         return describe(dataset)
-                .thenCompose(found -> submit(Command.newBuilder().setDataset(dataset).setDatasetId(found.getId()).setDeleteDataset(NOTHING).build()))
+                .thenCompose(found -> submit(Command.newBuilder()
+                        .setDataset(dataset)
+                        .setDatasetId(found.getId())
+                        .setDeleteDataset(NOTHING)
+                        .build()))
                 .thenAccept(state -> {});
     }
 
@@ -110,7 +118,10 @@ public final class Admin {
 
     public CompletableFuture<Dataset> abortPush(String dataset, long pushId, String reason) {
         PushFailure.Builder failure = PushFailure.newBuilder().setMessage(reason);
-        return change(dataset, Command.newBuilder().setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
+        return change(
+                dataset,
+                Command.newBuilder()
+                        .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
     }
 
     /** Serves the previous base again, and completes with its new number once the healthy regions serve it. */
@@ -131,16 +142,20 @@ public final class Admin {
                         return States.requireDataset(state, dataset, 0);
                     }
                     TarnException cause = TarnException.from(failure);
-                    throw cause.code() != ErrorCode.UNAVAILABLE ? cause : new TarnException(
-                            ErrorCode.OUTCOME_UNKNOWN,
-                            "Not all healthy regions serve version " + version + " of " + dataset + " yet. " + cause.getMessage(),
-                            cause);
+                    throw cause.code() != ErrorCode.UNAVAILABLE
+                            ? cause
+                            : new TarnException(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "Not all healthy regions serve version " + version + " of " + dataset + " yet. "
+                                            + cause.getMessage(),
+                                    cause);
                 });
     }
 
     private static boolean served(ClusterState state, Dataset dataset, long version) {
         return dataset.getVersionsList().stream()
-                .anyMatch(kept -> kept.getNumber() >= version && States.served(state, dataset.getId(), kept.getActivatedOffset() + 1));
+                .anyMatch(kept -> kept.getNumber() >= version
+                        && States.served(state, dataset.getId(), kept.getActivatedOffset() + 1));
     }
 
     public CompletableFuture<Dataset> setQuota(String dataset, Quota quota) {
@@ -149,11 +164,15 @@ public final class Admin {
 
     /** Moves clients away from a region, or back. */
     public CompletableFuture<ClusterState> setRegionDrained(String region, boolean drained) {
-        return submit(Command.newBuilder().setDrainRegion(SetDrained.newBuilder().setName(region).setDrained(drained)).build());
+        return submit(Command.newBuilder()
+                .setDrainRegion(SetDrained.newBuilder().setName(region).setDrained(drained))
+                .build());
     }
 
     public CompletableFuture<ClusterState> setServerDrained(String server, boolean drained) {
-        return submit(Command.newBuilder().setDrainServer(SetDrained.newBuilder().setName(server).setDrained(drained)).build());
+        return submit(Command.newBuilder()
+                .setDrainServer(SetDrained.newBuilder().setName(server).setDrained(drained))
+                .build());
     }
 
     public CompletableFuture<ClusterState> removeServer(String server) {

@@ -32,10 +32,7 @@ final class Batch {
             partitions[i] = KeyHash.partition(KeyHash.of(keys[i]), partitionCount);
         }
         Session session = request.session();
-        if (session != null) {
-            session.bind(dataset);
-        }
-        versionFloor = session == null ? 0 : session.floors(partitions, minPositions);
+        versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
     }
 
     GetRequest requestFor(Part part, long version) {

@@ -35,6 +35,7 @@ final class ControlView {
 
     private final ClusterConfig cluster;
     private final String region;
+    private final Loop loop;
     private final Transport transport;
     private final Lifetime lifetime;
     private final int salt;
@@ -46,6 +47,7 @@ final class ControlView {
     ControlView(ClusterConfig cluster, String region, Loop loop, Transport transport, Lifetime lifetime, int salt) {
         this.cluster = cluster;
         this.region = region;
+        this.loop = loop;
         this.transport = transport;
         this.lifetime = lifetime;
         this.salt = salt;
@@ -82,7 +84,12 @@ final class ControlView {
 
     /** Completes with a state that has every change that a server knew when this was called, if one can be reached. */
     CompletableFuture<ClusterState> sync(long timeoutMs) {
-        return ready() ? joinNextSync() : awaitReady(timeoutMs);
+        if (!ready()) {
+            return awaitReady(timeoutMs);
+        }
+        CompletableFuture<ClusterState> synced = lifetime.bound(joinNextSync().copy());
+        Loop.Timer timer = loop.schedule(timeoutMs, () -> synced.complete(state()));
+        return synced.whenComplete((state, failure) -> timer.cancel());
     }
 
     /** Callers share the next round, since the running one may have been answered before they came. */
@@ -110,7 +117,9 @@ final class ControlView {
 
     /** Asks a few servers at once and takes the first answer, so that a silent one costs nothing. */
     private CompletableFuture<Long> latestOffset() {
-        Call call = Call.newBuilder().setSyncState(SyncState.newBuilder().setNextOffset(state().getNextOffset())).build();
+        Call call = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder().setNextOffset(state().getNextOffset()))
+                .build();
         CompletableFuture<Long> first = new CompletableFuture<>();
         var unused = CompletableFuture.allOf(sources().stream()
                         .limit(SYNC_SOURCES)
@@ -143,8 +152,10 @@ final class ControlView {
     }
 
     private List<String> servers(String inRegion) {
-        List<String> addresses = new ArrayList<>(
-                States.servers(state(), inRegion).stream().filter(Server::getUp).map(Server::getAddress).toList());
+        List<String> addresses = new ArrayList<>(States.servers(state(), inRegion).stream()
+                .filter(Server::getUp)
+                .map(Server::getAddress)
+                .toList());
         if (addresses.isEmpty()) {
             cluster.nodes(Role.SERVER, inRegion).forEach(node -> addresses.add(node.address()));
         }
@@ -161,7 +172,9 @@ final class ControlView {
             if (States.alive(state, name)) {
                 alive.add(state.getRegionsOrThrow(name).getControllerAddress());
             }
-            cluster.nodes(Role.CONTROLLER, name).stream().map(NodeConfig::address).forEach(rest::add);
+            cluster.nodes(Role.CONTROLLER, name).stream()
+                    .map(NodeConfig::address)
+                    .forEach(rest::add);
         }
         alive.addAll(rest);
         return alive.stream().distinct().toList();

@@ -1,9 +1,9 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,14 @@ public record DatasetStatus(long version, List<Partition> partitions) {
             Map<String, Replicas> regions = new TreeMap<>();
             for (String region : dataset.getPlacementsMap().keySet()) {
                 List<Server> line = Placements.replicas(state, dataset, region, id);
-                String leader = line.stream().filter(Server::getUp).map(Server::getName).findFirst().orElse(null);
-                regions.put(region, new Replicas(leader, line.stream().map(Server::getName).toList()));
+                String leader = line.stream()
+                        .filter(Server::getUp)
+                        .map(Server::getName)
+                        .findFirst()
+                        .orElse(null);
+                regions.put(
+                        region,
+                        new Replicas(leader, line.stream().map(Server::getName).toList()));
             }
             partitions.add(new Partition(id, regions));
         }

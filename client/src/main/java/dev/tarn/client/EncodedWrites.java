@@ -34,7 +34,8 @@ final class EncodedWrites {
         for (Write write : writes) {
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
-            partitions[index] = KeyHash.partition(KeyHash.of(key), dataset.getSpec().getPartitions());
+            partitions[index] =
+                    KeyHash.partition(KeyHash.of(key), dataset.getSpec().getPartitions());
             records[index++] = checked(write.record()).toByteArray();
             bytes += key.length + valueBytes(write.record());
             Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
@@ -42,7 +43,9 @@ final class EncodedWrites {
     }
 
     private static int valueBytes(StreamRecord record) {
-        return record.hasSet() ? record.getSet().getSerializedSize() : record.getPut().size();
+        return record.hasSet()
+                ? record.getSet().getSerializedSize()
+                : record.getPut().size();
     }
 
     private StreamRecord checked(StreamRecord record) {
@@ -64,8 +67,8 @@ final class EncodedWrites {
     }
 
     private StreamRecord withFingerprint(StreamRecord record, int schemaId) {
-        long fingerprint =
-                fingerprints.computeIfAbsent(schemaId, id -> KeyHash.of(dataset.getSchemas(id - 1).getBytes(UTF_8)));
+        long fingerprint = fingerprints.computeIfAbsent(
+                schemaId, id -> KeyHash.of(dataset.getSchemas(id - 1).getBytes(UTF_8)));
         return record.toBuilder().setSchemaFingerprint(fingerprint).build();
     }
 }

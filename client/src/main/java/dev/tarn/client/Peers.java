@@ -1,10 +1,10 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
@@ -46,7 +46,11 @@ final class Peers {
 
     /** Forgets servers that have left, and connects to those of our region that have come up. */
     synchronized void update(ClusterState state) {
-        byAddress.keySet().retainAll(state.getServersMap().values().stream().map(Server::getAddress).collect(Collectors.toSet()));
+        byAddress
+                .keySet()
+                .retainAll(state.getServersMap().values().stream()
+                        .map(Server::getAddress)
+                        .collect(Collectors.toSet()));
         Set<String> up = new HashSet<>();
         for (Server server : localServers(state)) {
             up.add(server.getAddress());

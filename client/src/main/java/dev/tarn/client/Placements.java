@@ -29,7 +29,10 @@ final class Placements {
     /** The healthy regions that are not behind on the dataset. */
     static List<String> servingRegions(ClusterState state, Dataset dataset) {
         return States.healthyRegions(state).stream()
-                .filter(region -> !state.getRegionsOrThrow(region).getProgress().getBehindDatasetsList().contains(dataset.getId()))
+                .filter(region -> !state.getRegionsOrThrow(region)
+                        .getProgress()
+                        .getBehindDatasetsList()
+                        .contains(dataset.getId()))
                 .toList();
     }
 }

@@ -52,7 +52,8 @@ final class Reader {
     CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
         long deadlineMs = loop.nowMs() + options.timeout().toMillis();
-        ReadRequest request = new ReadRequest(name, keys, view, options.session(), deadlineMs, new CompletableFuture<>());
+        ReadRequest request =
+                new ReadRequest(name, keys, view, options.session(), deadlineMs, new CompletableFuture<>());
         start(request, false);
         return request.result();
     }
@@ -102,8 +103,9 @@ final class Reader {
 
     /** @param mayBeOutdated whether the servers' lag leaves out that a newer version may be current */
     void finish(ReadRequest request, Route route, Batch batch, VersionRead read, boolean mayBeOutdated) {
-        long freshAsOfMs =
-                mayBeOutdated ? Math.min(read.freshAsOfMs, router.currentAsOfMs(route, read.version)) : read.freshAsOfMs;
+        long freshAsOfMs = mayBeOutdated
+                ? Math.min(read.freshAsOfMs, router.currentAsOfMs(route, read.version))
+                : read.freshAsOfMs;
         Dataset dataset = route.dataset;
         boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(request.view() instanceof View.Score);
         int schemas = namesSchemas ? highestSchemaId(read.values) : 0;
@@ -111,7 +113,8 @@ final class Reader {
             complete(request, batch, read, dataset, freshAsOfMs);
             return;
         }
-        Function<ClusterState, Dataset> ours = state -> States.requireDataset(state, request.dataset(), dataset.getId());
+        Function<ClusterState, Dataset> ours =
+                state -> States.requireDataset(state, request.dataset(), dataset.getId());
         then(
                 control.await(state -> ours.apply(state).getSchemasCount() >= schemas, remainingMs(request)),
                 request,
@@ -132,7 +135,12 @@ final class Reader {
     private void complete(ReadRequest request, Batch batch, VersionRead read, Dataset dataset, long freshAsOfMs) {
         Session session = request.session();
         if (session != null) {
-            session.observe(read.version, batch.partitions, read.positions);
+            try {
+                session.observe(dataset, read.version, batch.partitions, read.positions);
+            } catch (TarnException takenByAnotherDataset) {
+                request.result().completeExceptionally(takenByAnotherDataset);
+                return;
+            }
         }
         // One more for the clock's rounding.
         long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - freshAsOfMs);

@@ -37,7 +37,12 @@ public final class RecordDataset {
         this(name, reader, writer, null, ValueCodec::reader);
     }
 
-    private RecordDataset(String name, Reader reader, Writer writer, @Nullable View view, Function<ValueCodec, ValueReader> decoding) {
+    private RecordDataset(
+            String name,
+            Reader reader,
+            Writer writer,
+            @Nullable View view,
+            Function<ValueCodec, ValueReader> decoding) {
         this.name = name;
         this.reader = reader;
         this.writer = writer;
@@ -79,7 +84,8 @@ public final class RecordDataset {
     /** Each record is decoded when it is first taken from the result. */
     public CompletableFuture<ReadResult<GenericRecord>> getAllAsync(List<?> keys, ReadOptions options) {
         return read(keys, view, options)
-                .thenApply(raw -> raw.withValues(new LazyRecords(raw.values(), decoding.apply(codec(raw.dataset()).values()))));
+                .thenApply(raw -> raw.withValues(new LazyRecords(
+                        raw.values(), decoding.apply(codec(raw.dataset()).values()))));
     }
 
     /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */
@@ -87,7 +93,8 @@ public final class RecordDataset {
         return await(scoreAsync(keys, field, metric, query, ReadOptions.DEFAULT));
     }
 
-    public CompletableFuture<Scores> scoreAsync(List<?> keys, String field, View.Metric metric, float[] query, ReadOptions options) {
+    public CompletableFuture<Scores> scoreAsync(
+            List<?> keys, String field, View.Metric metric, float[] query, ReadOptions options) {
         return read(keys, new View.Score(field, metric, query.clone()), options).thenApply(Scores::of);
     }
 
@@ -139,7 +146,11 @@ public final class RecordDataset {
     /** Later reads in the session show the writes that were saved. */
     public CompletableFuture<WriteResult> writeAsync(List<RecordWrite> writes, @Nullable Session session) {
         List<RecordWrite> copy = List.copyOf(writes);
-        List<Schema> schemas = copy.stream().map(write -> write.schema).filter(Objects::nonNull).distinct().toList();
+        List<Schema> schemas = copy.stream()
+                .map(write -> write.schema)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
         Function<Dataset, List<Write>> encoder = dataset -> {
             DatasetCodec codec = codec(dataset);
             return copy.stream().map(write -> write.encoder.apply(codec)).toList();

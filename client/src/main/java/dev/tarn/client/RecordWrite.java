@@ -22,22 +22,30 @@ public final class RecordWrite {
 
     /** Puts a whole row, key columns included. Its schema is registered if it is new and compatible. */
     public static RecordWrite put(GenericRecord row) {
-        return new RecordWrite(row.getSchema(), codec -> Write.put(codec.keys().fromRow(row), codec.values().fromRecord(row)));
+        return new RecordWrite(
+                row.getSchema(),
+                codec -> Write.put(codec.keys().fromRow(row), codec.values().fromRecord(row)));
     }
 
     /** Puts a record that was read, or any other without key columns that a registered schema can hold. */
     public static RecordWrite put(Object key, GenericRecord value) {
-        return new RecordWrite(null, codec -> Write.put(codec.keys().fromJava(key), codec.values().fromRecord(value)));
+        return new RecordWrite(
+                null,
+                codec -> Write.put(codec.keys().fromJava(key), codec.values().fromRecord(value)));
     }
 
     /** Puts a record given by its fields. Those left out take their defaults, or null. */
     public static RecordWrite put(Object key, Map<String, ?> fields) {
-        return new RecordWrite(null, codec -> Write.put(codec.keys().fromJava(key), codec.values().fromJava(fields)));
+        return new RecordWrite(
+                null,
+                codec -> Write.put(codec.keys().fromJava(key), codec.values().fromJava(fields)));
     }
 
     /** Replaces these fields, and keeps the others. */
     public static RecordWrite set(Object key, Map<String, ?> fields) {
-        return new RecordWrite(null, codec -> Write.set(codec.keys().fromJava(key), codec.updates().fromJava(fields)));
+        return new RecordWrite(
+                null,
+                codec -> Write.set(codec.keys().fromJava(key), codec.updates().fromJava(fields)));
     }
 
     public static RecordWrite delete(Object key) {

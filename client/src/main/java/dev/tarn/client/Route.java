@@ -1,8 +1,8 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.control.States;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -34,6 +34,10 @@ final class Route {
 
     /** The highest kept version below this one, or -1. */
     long versionBefore(long version) {
-        return dataset.getVersionsList().stream().mapToLong(Version::getNumber).filter(number -> number < version).max().orElse(-1);
+        return dataset.getVersionsList().stream()
+                .mapToLong(Version::getNumber)
+                .filter(number -> number < version)
+                .max()
+                .orElse(-1);
     }
 }

@@ -1,13 +1,13 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.protocol.control.StateFollower;
-import dev.tarn.protocol.control.States;
 import dev.tarn.client.Route.Replica;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Freshness;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ final class Router {
     private volatile long freshAsOfMs = Freshness.NEVER;
 
     Router(String region, Peers peers, StateFollower follower) {
- this.follower = follower;
+        this.follower = follower;
         this.region = region;
         this.peers = peers;
     }
@@ -83,7 +83,10 @@ final class Router {
     private Map<Long, Long> history(Route old, Dataset dataset) {
         Map<Long, Long> history = new HashMap<>(old.currentAsOfMs);
         history.put(States.currentVersion(old.dataset).getNumber(), freshAsOfMs);
-        history.keySet().retainAll(dataset.getVersionsList().stream().map(Version::getNumber).toList());
+        history.keySet()
+                .retainAll(dataset.getVersionsList().stream()
+                        .map(Version::getNumber)
+                        .toList());
         return history;
     }
 

@@ -26,7 +26,10 @@ public record Scores(List<@Nullable Float> values, long version, long lagMs) {
     public static Scores of(ReadResult<byte[]> raw) {
         List<@Nullable Float> scores = new ArrayList<>(raw.values().size());
         for (byte[] value : raw.values()) {
-            scores.add(value == null || value.length == 0 ? null : ByteBuffer.wrap(value).getFloat());
+            scores.add(
+                    value == null || value.length == 0
+                            ? null
+                            : ByteBuffer.wrap(value).getFloat());
         }
         return new Scores(Collections.unmodifiableList(scores), raw.version(), raw.lagMs());
     }

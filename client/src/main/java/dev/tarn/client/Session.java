@@ -36,37 +36,44 @@ public final class Session {
         return new SessionToken(datasetId, versionFloor, positions).encode();
     }
 
-    /** Ties a new session to the dataset, and refuses one that belongs to another. */
+    /** Fills in the position that each of the partitions must have reached, and returns the version floor. */
+    synchronized long floors(Dataset dataset, int[] partitions, long[] minPositions) {
+        check(dataset);
+        for (int i = 0; i < partitions.length; i++) {
+            minPositions[i] = partitions[i] < positions.length ? positions[partitions[i]] : 0;
+        }
+        return versionFloor;
+    }
+
+    synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
+        bind(dataset);
+        versionFloor = Math.max(versionFloor, version);
+        for (int i = 0; i < partitions.length; i++) {
+            positions[partitions[i]] = Math.max(positions[partitions[i]], seenPositions[i]);
+        }
+    }
+
+    /** For a session that is bound. */
+    synchronized void observe(int partition, long position) {
+        positions[partition] = Math.max(positions[partition], position);
+    }
+
+    /** Ties a new session to the dataset. */
     synchronized void bind(Dataset dataset) {
-        int partitions = dataset.getSpec().getPartitions();
-        if ((datasetId != 0 && datasetId != dataset.getId()) || positions.length > partitions) {
+        check(dataset);
+        datasetId = dataset.getId();
+        if (positions.length < dataset.getSpec().getPartitions()) {
+            positions = Arrays.copyOf(positions, dataset.getSpec().getPartitions());
+        }
+    }
+
+    private void check(Dataset dataset) {
+        if ((datasetId != 0 && datasetId != dataset.getId())
+                || positions.length > dataset.getSpec().getPartitions()) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     "The session is not from dataset " + dataset.getSpec().getName()
                             + ", but from another, or from a deleted one of that name. Start a new session.");
         }
-        datasetId = dataset.getId();
-        if (positions.length < partitions) {
-            positions = Arrays.copyOf(positions, partitions);
-        }
-    }
-
-    /** Fills in the position that each of the partitions must have reached, and returns the version floor. */
-    synchronized long floors(int[] partitions, long[] minPositions) {
-        for (int i = 0; i < partitions.length; i++) {
-            minPositions[i] = positions[partitions[i]];
-        }
-        return versionFloor;
-    }
-
-    synchronized void observe(long version, int[] partitions, long[] seenPositions) {
-        versionFloor = Math.max(versionFloor, version);
-        for (int i = 0; i < partitions.length; i++) {
-            observe(partitions[i], seenPositions[i]);
-        }
-    }
-
-    synchronized void observe(int partition, long position) {
-        positions[partition] = Math.max(positions[partition], position);
     }
 }

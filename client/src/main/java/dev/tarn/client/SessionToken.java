@@ -22,7 +22,8 @@ record SessionToken(long datasetId, long versionFloor, long[] positions) {
     private static final int MAX_PAIR_BYTES = 2 + 9;
 
     String encode() {
-        int pairs = (int) Arrays.stream(positions).filter(position -> position > 0).count();
+        int pairs =
+                (int) Arrays.stream(positions).filter(position -> position > 0).count();
         byte[] bytes = new byte[MAX_HEADER_BYTES + pairs * MAX_PAIR_BYTES + Integer.BYTES];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         try {

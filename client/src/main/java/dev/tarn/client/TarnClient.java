@@ -35,7 +35,13 @@ public final class TarnClient implements AutoCloseable {
     private final Admin admin;
 
     private TarnClient(
-            ClusterConfig cluster, String region, Loop loop, Transport transport, Log log, RandomGenerator random, Runnable closeParts) {
+            ClusterConfig cluster,
+            String region,
+            Loop loop,
+            Transport transport,
+            Log log,
+            RandomGenerator random,
+            Runnable closeParts) {
         this.loop = loop;
         this.log = log;
         this.closeParts = closeParts;
@@ -89,7 +95,8 @@ public final class TarnClient implements AutoCloseable {
     private static void checkRegion(ClusterConfig cluster, String region) {
         if (!cluster.regions().contains(region)) {
             throw new TarnException(
-                    ErrorCode.INVALID, "The cluster has no region named " + region + "; it has " + String.join(", ", cluster.regions()));
+                    ErrorCode.INVALID,
+                    "The cluster has no region named " + region + "; it has " + String.join(", ", cluster.regions()));
         }
     }
 

@@ -36,10 +36,12 @@ final class Verifier {
 
     private static final long DESCRIBE_TIMEOUT_MS = 3000;
     private static final long DIGEST_TIMEOUT_MS = 600_000;
-    private static final Call DESCRIBE = Call.newBuilder().setDescribeServer(Nothing.getDefaultInstance()).build();
+    private static final Call DESCRIBE =
+            Call.newBuilder().setDescribeServer(Nothing.getDefaultInstance()).build();
 
     /** The reply is empty if there is a failure. */
-    private record Answer(Server server, Reply reply, @Nullable TarnException failure) {
+    private record Answer(
+            Server server, Reply reply, @Nullable TarnException failure) {
         boolean failedWith(ErrorCode code) {
             return failure != null && failure.code() == code;
         }
@@ -61,14 +63,17 @@ final class Verifier {
         List<CompletableFuture<List<Answer>>> partitions = new ArrayList<>();
         for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
             int partition = i;
-            CompletableFuture<?> turn = i < CONCURRENT_PARTITIONS ? completedFuture(null) : partitions.get(i - CONCURRENT_PARTITIONS);
+            CompletableFuture<?> turn =
+                    i < CONCURRENT_PARTITIONS ? completedFuture(null) : partitions.get(i - CONCURRENT_PARTITIONS);
             partitions.add(turn.thenCompose(unused -> digests(partition, FIRST_MARGIN, 1)));
         }
         return all(partitions).thenApply(this::report);
     }
 
     private CompletableFuture<List<Answer>> digests(int partition, long margin, int attempt) {
-        List<Server> up = Placements.replicas(state, dataset, partition).stream().filter(Server::getUp).toList();
+        List<Server> up = Placements.replicas(state, dataset, partition).stream()
+                .filter(Server::getUp)
+                .toList();
         return ask(up, DESCRIBE, DESCRIBE_TIMEOUT_MS)
                 .thenCompose(reports -> digestsAhead(partition, reports, margin))
                 .thenCompose(answers -> {
@@ -77,20 +82,29 @@ final class Verifier {
                         return digests(partition, 4 * margin, attempt + 1);
                     }
                     // The writes may have stopped short of a distant position, or a server may have died.
-                    boolean again = attempt < ATTEMPTS && any.test(ErrorCode.UNAVAILABLE) && (attempt == 1 || margin > FIRST_MARGIN);
+                    boolean again = attempt < ATTEMPTS
+                            && any.test(ErrorCode.UNAVAILABLE)
+                            && (attempt == 1 || margin > FIRST_MARGIN);
                     return again ? digests(partition, FIRST_MARGIN, attempt + 1) : completedFuture(answers);
                 });
     }
 
     private CompletableFuture<List<Answer>> digestsAhead(int partition, List<Answer> reports, long margin) {
-        List<Server> live = reports.stream().filter(report -> !report.failedWith(ErrorCode.UNAVAILABLE)).map(Answer::server).toList();
+        List<Server> live = reports.stream()
+                .filter(report -> !report.failedWith(ErrorCode.UNAVAILABLE))
+                .map(Answer::server)
+                .toList();
         long highest = reports.stream()
                 .flatMap(report -> report.reply().getServerReport().getReplicasList().stream())
                 .filter(replica -> replica.getDatasetId() == dataset.getId() && replica.getPartition() == partition)
                 .mapToLong(ReplicaReport::getPosition)
                 .max()
                 .orElse(0);
-        Digest.Builder digest = Digest.newBuilder().setDatasetId(dataset.getId()).setPartition(partition).setVersion(version).setPosition(highest + margin);
+        Digest.Builder digest = Digest.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setVersion(version)
+                .setPosition(highest + margin);
         return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS);
     }
 
@@ -99,7 +113,8 @@ final class Verifier {
                 .map(server -> transport
                         .call(server.getAddress(), call, timeoutMs)
                         .thenApply(reply -> new Answer(server, reply, null))
-                        .exceptionally(failure -> new Answer(server, Reply.getDefaultInstance(), TarnException.from(failure))))
+                        .exceptionally(
+                                failure -> new Answer(server, Reply.getDefaultInstance(), TarnException.from(failure))))
                 .toList());
     }
 
@@ -119,7 +134,8 @@ final class Verifier {
                 String server = answer.server().getName();
                 TarnException failure = answer.failure();
                 if (failure != null) {
-                    (answer.failedWith(ErrorCode.CORRUPT) ? differing : unchecked).add(new Finding(partition, server, failure.getMessage()));
+                    (answer.failedWith(ErrorCode.CORRUPT) ? differing : unchecked)
+                            .add(new Finding(partition, server, failure.getMessage()));
                     continue;
                 }
                 compared++;
@@ -135,8 +151,13 @@ final class Verifier {
 
     private static @Nullable DigestResult majority(List<Answer> answers) {
         Multiset<DigestResult> votes = LinkedHashMultiset.create();
-        answers.stream().filter(answer -> answer.failure() == null).forEach(answer -> votes.add(answer.reply().getDigestResult()));
-        return votes.elementSet().stream().filter(digest -> 2 * votes.count(digest) > votes.size()).findFirst().orElse(null);
+        answers.stream()
+                .filter(answer -> answer.failure() == null)
+                .forEach(answer -> votes.add(answer.reply().getDigestResult()));
+        return votes.elementSet().stream()
+                .filter(digest -> 2 * votes.count(digest) > votes.size())
+                .findFirst()
+                .orElse(null);
     }
 
     private static String describe(DigestResult digest) {
@@ -145,6 +166,7 @@ final class Verifier {
 
     private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 }

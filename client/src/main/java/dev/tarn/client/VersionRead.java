@@ -149,7 +149,8 @@ final class VersionRead {
     /** Whether some key of the part is unanswered, and has a replica left to try. */
     boolean canHedge(Part part, Route route) {
         return Arrays.stream(part.keys, 0, part.size)
-                .anyMatch(key -> !answered[key] && Integer.bitCount(tried[key]) < route.replicas[partitions[key]].length);
+                .anyMatch(
+                        key -> !answered[key] && Integer.bitCount(tried[key]) < route.replicas[partitions[key]].length);
     }
 
     /** Lets every key try all its replicas again. */

@@ -1,10 +1,10 @@
 package dev.tarn.client;
 
 import dev.tarn.protocol.ErrorCode;
-import java.util.Collections;
-import java.util.Objects;
 import dev.tarn.protocol.TarnException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ public record WriteResult(
     /** From each write's failure, which is null if it was saved. */
     static WriteResult of(List<@Nullable TarnException> failures) {
         List<Outcome> outcomes = failures.stream().map(WriteResult::outcomeOf).toList();
-        TarnException first = failures.stream().filter(Objects::nonNull).findFirst().orElse(null);
+        TarnException first =
+                failures.stream().filter(Objects::nonNull).findFirst().orElse(null);
         if (first == null) {
             return new WriteResult(Outcome.SAVED, outcomes, null);
         }

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
     /** The schemas are those that the encoder needs the dataset to have. */
     private record Request(
-            String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
+            String name,
+            List<Schema> schemas,
+            Function<Dataset, List<Write>> encoder,
+            @Nullable Session session) {
         EncodedWrites encode(Dataset dataset) {
             EncodedWrites writes = new EncodedWrites(dataset, encoder.apply(dataset));
             if (session != null) {
@@ -69,8 +72,8 @@ final class Writer {
         CompletableFuture<Void> passed = new CompletableFuture<>();
         CompletableFuture<?> ahead = lines.put(request.name(), passed);
         // On the loop, so that a long line doesn't unwind in one deep stack.
-        CompletableFuture<EncodedWrites> prepared = lifetime.bound(
-                (ahead == null ? completedFuture(null) : ahead).thenComposeAsync(unused -> prepare(request, deadlineMs), loop));
+        CompletableFuture<EncodedWrites> prepared = lifetime.bound((ahead == null ? completedFuture(null) : ahead)
+                .thenComposeAsync(unused -> prepare(request, deadlineMs), loop));
         return prepared.handle((writes, failure) -> {
                     try {
                         return failure == null ? send(writes, request.session()) : completedFuture(refusal(failure));
@@ -88,7 +91,8 @@ final class Writer {
         CompletableFuture<EncodedWrites> encoded = writes != null
                 ? completedFuture(writes)
                 : control.sync(deadlineMs - loop.nowMs())
-                        .thenCompose(state -> register(States.requireDataset(state, request.name(), 0), request, deadlineMs))
+                        .thenCompose(
+                                state -> register(States.requireDataset(state, request.name(), 0), request, deadlineMs))
                         .thenApply(request::encode);
         return encoded.thenCompose(batch -> openStream(batch, deadlineMs));
     }
@@ -108,7 +112,10 @@ final class Writer {
                 Schemas known = DatasetCodec.of(current).schemas();
                 return known.find(schema).isPresent()
                         ? completedFuture(current)
-                        : commands.submit(current, Command.newBuilder().setAddSchema(known.evolve(schema)), deadlineMs - loop.nowMs());
+                        : commands.submit(
+                                current,
+                                Command.newBuilder().setAddSchema(known.evolve(schema)),
+                                deadlineMs - loop.nowMs());
             });
         }
         return registered;
@@ -147,6 +154,7 @@ final class Writer {
             }));
         }
         return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(all -> WriteResult.of(failures.stream().map(CompletableFuture::join).toList()));
+                .thenApply(all -> WriteResult.of(
+                        failures.stream().map(CompletableFuture::join).toList()));
     }
 }
