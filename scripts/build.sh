@@ -49,7 +49,7 @@ fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
 rm -rf cli/target/lib
-if ! MAVEN_OPTS="-Djansi.noreset=true -XX:TieredStopAtLevel=1 -XX:+UseSerialGC --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED ${MAVEN_OPTS:-}" \
+if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
   mvn --quiet --batch-mode --threads 1C --projects cli --also-make -Pdist -Dmaven.test.skip package; then
   echo "tarn: the build failed; Maven's messages are above."
   exit 1

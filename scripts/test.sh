@@ -12,9 +12,8 @@ if [[ ${1:-} == --json ]]; then
   exec >&2
 fi
 
-export MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}"
 # A module's tests may start a cluster, so modules run side by side only on a large machine.
-maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $(((($(nproc 2>/dev/null || echo 1) - 1) / 8) + 1)))
+maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $((1 + $(nproc 2>/dev/null || echo 1) / 8)))
 status=0
 
 lint_scripts() {

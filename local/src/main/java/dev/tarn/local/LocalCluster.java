@@ -1,14 +1,21 @@
 package dev.tarn.local;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.InetAddresses;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -39,6 +46,7 @@ public final class LocalCluster {
     private final ClusterConfig config;
     private final List<LocalNode> nodes;
     private volatile boolean tied;
+    private boolean destroyed;
 
     private LocalCluster(Path file) {
         this.file = file;
@@ -122,6 +130,10 @@ public final class LocalCluster {
                             + unready.stream().map(LocalNode::name).collect(joining(", "))
                             + ". The logs are in " + file.resolveSibling("logs"));
         }
+        // A dataset that is created before its region knows all servers would be placed on too few.
+        try (TarnClient client = TarnClient.connect(config, config.regions().get(0))) {
+            TarnClient.await(client.admin().awaitState(this::allHaveJoined, READY_TIMEOUT));
+        }
     }
 
     /**
@@ -165,10 +177,37 @@ public final class LocalCluster {
         victims.forEach(LocalNode::kill);
     }
 
+    /** Kills every node, and deletes the cluster's folder. Safe while another thread is starting nodes. */
+    public void destroy() {
+        synchronized (LocalCluster.class) {
+            destroyed = true;
+        }
+        kill(nodes);
+        try {
+            MoreFiles.deleteRecursively(dir(), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Can't delete " + dir(), e);
+        }
+    }
+
+    private boolean allHaveJoined(ClusterState state) {
+        return config.regions().stream().allMatch(region -> States.alive(state, region))
+                && config.nodes(Role.SERVER).stream()
+                        .allMatch(node -> state.getServersOrDefault(node.name(), Server.getDefaultInstance())
+                                .getUp());
+    }
+
+    private Path dir() {
+        return requireNonNull(file.getParent());
+    }
+
     private List<LocalNode> launchIfDown(List<LocalNode> wanted) {
         List<LocalNode> down = new ArrayList<>();
-        if (!wanted.stream().allMatch(LocalNode::isUp)) {
-            whileLocked(file.resolveSibling(""), () -> {
+        synchronized (LocalCluster.class) {
+            if (destroyed || wanted.stream().allMatch(LocalNode::isUp)) {
+                return down;
+            }
+            whileLocked(dir(), () -> {
                 wanted.stream().distinct().filter(node -> !node.isUp()).forEach(down::add);
                 down.forEach(node -> checkPorts(node.config()));
                 down.forEach(node -> node.launch(new Launcher(nodes.size(), tied)));
