@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
         description = "A serving store for machine-generated data.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
             TestCommand.class,
             LocalCommand.class,
             DatasetCommand.class,
@@ -24,6 +25,8 @@ import picocli.CommandLine.ScopeType;
             RunningPushCommand.Abort.class,
             VerifyCommand.class,
             RegionCommand.class,
+            NodeCommand.Log.class,
+            NodeCommand.Controller.class,
             HelpCommand.class,
         })
 public final class Tarn {

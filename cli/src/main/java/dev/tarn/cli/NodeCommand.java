@@ -1,0 +1,113 @@
+package dev.tarn.cli;
+
+import com.google.common.base.Strings;
+import dev.tarn.broker.BrokerNode;
+import dev.tarn.controller.ControllerNode;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+
+/** Runs one node of the cluster file in the foreground, until a signal stops it. */
+abstract class NodeCommand extends Subcommand {
+    private final Role role;
+
+    // Optional only so that `tarn server drain NODE` parses.
+    @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's name in the cluster file.")
+    @Nullable
+    String name;
+
+    NodeCommand(Role role) {
+        this.role = role;
+    }
+
+    record Started(AutoCloseable node, BooleanSupplier ready) {}
+
+    abstract Started start(NodeConfig node, MeterRegistry metrics);
+
+    @Override
+    final void run() throws IOException, InterruptedException {
+        NodeConfig node = findNode();
+        openAllJars();
+        exitWithOwner();
+        Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        log.info("Starting {} on {}", node.name(), node.address());
+        try (MonitoringServer monitoring = new MonitoringServer(node)) {
+            Started started = start(node, monitoring.registry());
+            monitoring.setReadiness(started.ready());
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
+            Thread.currentThread().join();
+        }
+    }
+
+    private NodeConfig findNode() {
+        if (name == null) {
+            throw wrongUsage("Missing required parameter: 'NODE'");
+        }
+        NodeConfig node = cluster().node(name);
+        if (node.role() != role) {
+            throw wrongUsage(name + " is a " + node.role() + " node; start it with: tarn " + node.role() + " " + name);
+        }
+        return node;
+    }
+
+    private static void stop(Started started, MonitoringServer monitoring, Logger log) {
+        monitoring.setReadiness(() -> false);
+        try {
+            started.node().close();
+            log.info("Stopped");
+        } catch (Exception e) {
+            log.error("Did not stop cleanly", e);
+        }
+    }
+
+    /** The JVM opens each jar on first use. Once open, it is safe from a rebuild or an upgrade that replaces it. */
+    private static void openAllJars() throws IOException {
+        ClassLoader.getSystemResources("META-INF/MANIFEST.MF").asIterator().forEachRemaining(jar -> {});
+    }
+
+    private static void exitWithOwner() {
+        String owner = System.getenv(LocalCluster.OWNER_VARIABLE);
+        if (!Strings.isNullOrEmpty(owner)) {
+            ProcessHandle.of(Long.parseLong(owner))
+                    .<CompletableFuture<?>>map(ProcessHandle::onExit)
+                    .orElse(CompletableFuture.completedFuture(null))
+                    .thenRun(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+        }
+    }
+
+    @Command(name = "log", description = "Run a log node: a Kafka broker.")
+    static final class Log extends NodeCommand {
+        Log() {
+            super(Role.LOG);
+        }
+
+        @Override
+        Started start(NodeConfig node, MeterRegistry metrics) {
+            BrokerNode broker = BrokerNode.start(cluster(), node, metrics);
+            return new Started(broker, broker::ready);
+        }
+    }
+
+    @Command(name = "controller", description = "Run a controller.")
+    static final class Controller extends NodeCommand {
+        Controller() {
+            super(Role.CONTROLLER);
+        }
+
+        @Override
+        Started start(NodeConfig node, MeterRegistry metrics) {
+            ControllerNode controller = ControllerNode.start(cluster(), node, metrics);
+            return new Started(controller, controller::ready);
+        }
+    }
+}
