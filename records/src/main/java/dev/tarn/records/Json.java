@@ -27,8 +27,8 @@ import java.nio.charset.StandardCharsets;
 public final class Json {
     /** Room for the request around a value. */
     private static final int ENVELOPE_DEPTH = 4;
-    /** Bounds the heap that a tree takes, which can be 40 times the size of its text. */
-    private static final int MAX_TOKENS = 8_000_000;
+    /** A token takes up to 80 bytes in a tree, and one tree may take half the heap. */
+    private static final long MAX_TOKENS = Runtime.getRuntime().maxMemory() / 160;
 
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()

@@ -66,6 +66,14 @@ public final class KeyCodec {
         return key.startsWith("[") && key.endsWith("]") ? fromJson(Json.parse(key)) : fromJava(split(key));
     }
 
+    /** As {@link #fromText(String)}, from UTF-8. A dataset of bytes takes any bytes. */
+    public byte[] fromText(byte[] key) {
+        if (!columns.isEmpty() && !Utf8.isWellFormed(key)) {
+            throw new Misfit("A key must be valid UTF-8");
+        }
+        return columns.isEmpty() ? fromJava(key) : fromText(new String(key, UTF_8));
+    }
+
     /** From a Java value, or a List or Object[] for a composite key. Any column also takes its text. */
     public byte[] fromJava(@Nullable Object key) {
         byte[] bytes = columns.isEmpty() ? opaque(key) : Scalars.utf8(join(parts(key)));

@@ -42,6 +42,26 @@ public final class UpdateCodec {
         return updates;
     }
 
+    /** From text, as Redis gives it: a field whose JSON is a string takes the text itself, and any other its JSON. */
+    public FieldUpdates fromText(Map<String, String> fields) {
+        int id = schemas.newestWith(fields.keySet());
+        Map<String, Object> values = new HashMap<>();
+        fields.forEach((name, text) -> values.put(name, parse(schemas.field(id, name), text)));
+        return fromJava(values);
+    }
+
+    private static Object parse(Schema.Field field, String text) {
+        Kind kind = Kind.of(Types.nonNull(field.schema()));
+        if (kind == Kind.STRING || kind == Kind.ENUM || kind == Kind.BYTES || kind == Kind.FIXED) {
+            return text;
+        }
+        try {
+            return Json.parse(text);
+        } catch (Misfit notJson) {
+            return text;
+        }
+    }
+
     /** Throws unless each field is in the schema that the update names, and has a value of its type. */
     public void validate(FieldUpdates updates) {
         schemas.value(updates.getSchemaId());

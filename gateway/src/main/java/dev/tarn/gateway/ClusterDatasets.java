@@ -1,0 +1,51 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The datasets of a real cluster. */
+record ClusterDatasets(TarnClient client) implements Datasets {
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
+        return client.raw(dataset)
+                .getAllAsync(
+                        current -> {
+                            DatasetCodec codec = DatasetCodec.of(current);
+                            if (view != null) {
+                                // Refuses a bad view here, before any server is asked.
+                                codec.view(view);
+                            }
+                            return keys.apply(codec.keys());
+                        },
+                        view,
+                        ReadOptions.in(session));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
+        return client.raw(dataset)
+                .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session)
+                .thenAccept(WriteResult::requireSaved);
+    }
+
+    @Override
+    public long id(String dataset) {
+        return client.admin()
+                .state()
+                .getDatasetsOrDefault(dataset, Dataset.getDefaultInstance())
+                .getId();
+    }
+}

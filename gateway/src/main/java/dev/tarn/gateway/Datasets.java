@@ -1,0 +1,24 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** All that a gateway's caller can do to the cluster. Both protocols go through it. */
+interface Datasets {
+    CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session);
+
+    /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
+    CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
+
+    /** The id of the dataset that is known to have this name now, or 0. */
+    long id(String dataset);
+}

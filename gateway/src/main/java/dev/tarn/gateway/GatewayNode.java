@@ -1,0 +1,40 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.net.InetSocketAddress;
+
+/** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
+public final class GatewayNode implements AutoCloseable {
+    private final TarnClient client;
+    private final Listeners listeners;
+
+    private GatewayNode(TarnClient client, MeterRegistry metrics) {
+        this.client = client;
+        listeners = new Listeners(new ClusterDatasets(client), GatewayLimits.DEFAULT, metrics);
+    }
+
+    public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+        GatewayNode gateway = new GatewayNode(TarnClient.start(cluster, node.region()), metrics);
+        try {
+            gateway.listeners.listenHttp(new InetSocketAddress(node.listen(), node.port()), node.host());
+            gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisPort()));
+            return gateway;
+        } catch (RuntimeException e) {
+            gateway.close();
+            throw e;
+        }
+    }
+
+    public boolean ready() {
+        return client.ready();
+    }
+
+    @Override
+    public void close() {
+        listeners.close();
+        client.close();
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tarn.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.records.ValueCodec;
+import dev.tarn.records.ValueReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a get, as HTTP sends it and the command line prints it. {@link Json#write} gives its bytes. */
+public final class GetDocument implements Json.Content {
+    private final ReadResult<byte[]> result;
+    private final @Nullable List<String> fields;
+    private final Session session;
+
+    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, Session session) {
+        this.result = result;
+        this.fields = fields;
+        this.session = session;
+    }
+
+    /** Reads keys that are given as text. Without fields, it reads whole values. */
+    public static GetDocument read(
+            TarnClient client, String dataset, List<String> keys, @Nullable List<String> fields, Session session) {
+        return TarnClient.await(read(
+                new ClusterDatasets(client),
+                dataset,
+                codec -> keys.stream().map(codec::fromText).toList(),
+                fields,
+                session));
+    }
+
+    static CompletableFuture<GetDocument> read(
+            Datasets datasets,
+            String dataset,
+            Function<KeyCodec, List<byte[]>> keys,
+            @Nullable List<String> fields,
+            Session session) {
+        return datasets.read(dataset, keys, fields == null ? null : new View.Fields(fields), session)
+                .thenApply(result -> new GetDocument(result, fields, session));
+    }
+
+    @Override
+    public void writeTo(JsonGenerator json) throws IOException {
+        ValueReader reader = reader(result, fields);
+        start(result, session, json);
+        json.writeArrayFieldStart("values");
+        for (byte[] value : result.values()) {
+            if (value == null) {
+                json.writeNull();
+            } else {
+                reader.writeJson(value, json);
+            }
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    static ValueReader reader(ReadResult<byte[]> result, @Nullable List<String> fields) {
+        ValueCodec values = DatasetCodec.of(result.dataset()).values();
+        return fields == null ? values.reader() : values.reader(fields);
+    }
+
+    /** Opens the answer to any read. */
+    static void start(ReadResult<byte[]> result, Session session, JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("version", result.version());
+        json.writeNumberField("lag_ms", result.lagMs());
+        json.writeStringField("session", session.token());
+    }
+}

@@ -1,0 +1,199 @@
+package dev.tarn.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP/1.1. Pipelined requests are carried out one after another. */
+final class HttpConnection extends Connection<HttpConnection.Request> {
+    private static final String OPENAPI_PATH = "/v1/openapi.json";
+    private static final byte[] OPENAPI = resource("openapi.json");
+    private static final Pattern CALL_PATH = Pattern.compile("/v1/datasets/([^/]+)/(get|score|write)");
+    private static final int LARGE_BODY_BYTES = 128 << 10;
+
+    /** Without a body, it stands for a client that waits for leave to send one. */
+    record Request(HttpRequest head, byte @Nullable [] body) {}
+
+    private final Datasets datasets;
+    private final BrowserGuard guard;
+    private String call = "other";
+
+    HttpConnection(SocketChannel channel, Resources resources, Datasets datasets, BrowserGuard guard) {
+        super(channel, resources);
+        this.datasets = datasets;
+        this.guard = guard;
+    }
+
+    void start() {
+        open();
+        channel.pipeline()
+                .addLast(new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(64 << 10)), new Assembler());
+    }
+
+    /** Decides who may call, and returns what they may reach. Every request passes through here. */
+    private Datasets admit(HttpRequest head) {
+        guard.check(head);
+        return datasets;
+    }
+
+    @Override
+    CompletableFuture<ByteBuf> answer(Deque<Request> requests) {
+        Request request = requests.remove();
+        byte[] body = request.body();
+        if (body == null) {
+            return completedFuture(HttpReply.proceed());
+        }
+        long startNanos = System.nanoTime();
+        HttpRequest head = request.head();
+        boolean keepAlive = HttpUtil.isKeepAlive(head);
+        if (!keepAlive) {
+            endAfterReply();
+        }
+        return completedFuture(body).thenCompose(unused -> route(head, body)).handle((reply, thrown) -> {
+            TarnException failure = thrown == null ? null : TarnException.from(thrown);
+            resources.record("http", call, startNanos, failure);
+            return (failure == null ? reply : HttpReply.error(failure))
+                    .encode(keepAlive, !head.method().equals(HttpMethod.HEAD));
+        });
+    }
+
+    @Override
+    ByteBuf farewell(TarnException cause) {
+        resources.record("http", "other", System.nanoTime(), cause);
+        return HttpReply.error(cause).encode(false, true);
+    }
+
+    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
+        call = "other";
+        Datasets allowed = admit(head);
+        String path = path(head);
+        if (path.equals(OPENAPI_PATH)) {
+            return completedFuture(
+                    head.method().equals(HttpMethod.GET) ? HttpReply.ok(OPENAPI) : HttpReply.wrongMethod("GET"));
+        }
+        Matcher match = CALL_PATH.matcher(path);
+        if (!match.matches()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND, "There is nothing at " + Inputs.quote(path) + "; see " + OPENAPI_PATH);
+        }
+        if (!head.method().equals(HttpMethod.POST)) {
+            return completedFuture(HttpReply.wrongMethod("POST"));
+        }
+        call = match.group(2);
+        HttpCalls calls = new HttpCalls(allowed, match.group(1));
+        Executor parser = body.length > LARGE_BODY_BYTES ? resources.largeRequests : Runnable::run;
+        return completedFuture(body)
+                .thenComposeAsync(text -> invoke(calls, Json.parse(text)), parser)
+                .thenApplyAsync(this::render, channel.eventLoop());
+    }
+
+    private CompletableFuture<? extends Json.Content> invoke(HttpCalls calls, JsonNode body) {
+        return switch (call) {
+            case "get" -> calls.get(body);
+            case "score" -> calls.score(body);
+            default -> calls.write(body);
+        };
+    }
+
+    private HttpReply render(Json.Content content) {
+        byte[] body = Json.write(content);
+        // A saved write must never be answered with a 4xx.
+        if (!call.equals("write")) {
+            checkRoom(body.length);
+        }
+        return HttpReply.ok(body);
+    }
+
+    private static String path(HttpRequest head) {
+        try {
+            return new QueryStringDecoder(head.uri()).path();
+        } catch (IllegalArgumentException e) {
+            throw Inputs.invalid("The path " + Inputs.quote(head.uri()) + " is not well formed");
+        }
+    }
+
+    private static byte[] resource(String name) {
+        try (InputStream in = Objects.requireNonNull(HttpConnection.class.getResourceAsStream(name))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Netty's aggregator would send its 100 and 413 at once, ahead of the replies to earlier requests. */
+    private final class Assembler extends SimpleChannelInboundHandler<HttpObject> {
+        private @Nullable HttpRequest head;
+        private ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+            try {
+                if (message.decoderResult().isFailure()) {
+                    Throwable cause = message.decoderResult().cause();
+                    ErrorCode code = cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID;
+                    throw new TarnException(code, "Not valid HTTP: " + cause.getMessage());
+                }
+                if (message instanceof HttpRequest request) {
+                    begin(request);
+                }
+                if (message instanceof HttpContent content) {
+                    append(content);
+                }
+            } catch (TarnException e) {
+                refuse(e);
+            }
+        }
+
+        private void begin(HttpRequest request) {
+            checkSize(HttpUtil.getContentLength(request, 0L));
+            head = request;
+            if (HttpUtil.is100ContinueExpected(request)) {
+                receive(new Request(request, null));
+            }
+        }
+
+        private void append(HttpContent part) throws IOException {
+            ByteBuf bytes = part.content();
+            checkSize((long) body.size() + bytes.readableBytes());
+            bytes.readBytes(body, bytes.readableBytes());
+            if (part instanceof LastHttpContent && head != null) {
+                receive(new Request(head, body.toByteArray()));
+                head = null;
+                body = new ByteArrayOutputStream();
+            }
+        }
+
+        private void checkSize(long bytes) {
+            Limits.check("The request's size in bytes", bytes, resources.limits.requestBytes());
+        }
+    }
+}

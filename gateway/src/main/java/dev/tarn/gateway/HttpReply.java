@@ -1,0 +1,74 @@
+package dev.tarn.gateway;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/**
+ * An answer with a JSON body.
+ *
+ * @param extraHeaders whole lines
+ */
+record HttpReply(HttpResponseStatus status, String extraHeaders, byte[] body) {
+    static HttpReply ok(byte[] body) {
+        return new HttpReply(HttpResponseStatus.OK, "", body);
+    }
+
+    static HttpReply error(TarnException failure) {
+        return new HttpReply(status(failure.code()), "", errorBody(failure));
+    }
+
+    static HttpReply wrongMethod(String allowed) {
+        return new HttpReply(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                "allow: " + allowed + "\r\n",
+                errorBody(Inputs.invalid("This path takes " + allowed + " only")));
+    }
+
+    static ByteBuf proceed() {
+        return Unpooled.copiedBuffer("HTTP/1.1 100 Continue\r\n\r\n", US_ASCII);
+    }
+
+    ByteBuf encode(boolean keepAlive, boolean withBody) {
+        byte[] head = ("HTTP/1.1 " + status + "\r\n"
+                        + "content-type: application/json\r\n"
+                        + "x-content-type-options: nosniff\r\n"
+                        + "content-length: " + body.length + "\r\n"
+                        + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
+                        + extraHeaders + "\r\n")
+                .getBytes(US_ASCII);
+        return withBody ? Unpooled.wrappedBuffer(head, body) : Unpooled.wrappedBuffer(head);
+    }
+
+    /** Only codes that mean "nothing was written" may be a 4xx. */
+    private static HttpResponseStatus status(ErrorCode code) {
+        return switch (code) {
+            case INVALID -> HttpResponseStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case CONFLICT -> HttpResponseStatus.CONFLICT;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case UNAVAILABLE, SESSION_AHEAD -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case CORRUPT, INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    private static byte[] errorBody(TarnException failure) {
+        return Json.write(json -> {
+            json.writeStartObject();
+            json.writeObjectFieldStart("error");
+            json.writeStringField("code", failure.code().name());
+            json.writeStringField("message", failure.getMessage());
+            json.writeEndObject();
+            json.writeEndObject();
+        });
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tarn.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import java.util.List;
+
+/**
+ * A command from a Redis client.
+ *
+ * @param name in upper case
+ * @param arguments without the name
+ */
+record RedisCommand(String name, List<byte[]> arguments) {
+    static RedisCommand of(List<byte[]> words) {
+        return new RedisCommand(Ascii.toUpperCase(new String(words.getFirst(), UTF_8)), words.subList(1, words.size()));
+    }
+
+    static String text(byte[] bytes) {
+        if (!Utf8.isWellFormed(bytes)) {
+            throw Inputs.invalid(Inputs.quote(new String(bytes, UTF_8)) + " is not valid UTF-8");
+        }
+        return new String(bytes, UTF_8);
+    }
+
+    int size() {
+        return arguments.size();
+    }
+
+    byte[] bytes(int index) {
+        require(index < size());
+        return arguments.get(index);
+    }
+
+    String text(int index) {
+        return text(bytes(index));
+    }
+
+    String keyword(int index) {
+        return Ascii.toUpperCase(text(index));
+    }
+
+    /** At least one. */
+    List<byte[]> from(int index) {
+        require(index < size());
+        return arguments.subList(index, size());
+    }
+
+    /** The only argument. */
+    byte[] only() {
+        require(size() == 1);
+        return arguments.getFirst();
+    }
+
+    void require(boolean rightCount) {
+        if (!rightCount) {
+            throw Inputs.invalid("wrong number of arguments for '" + Ascii.toLowerCase(name) + "' command");
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tarn.gateway;
+
+import static dev.tarn.gateway.Inputs.invalid;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.tarn.protocol.TarnException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that stock clients send to set up and check a connection, and the state that they set. */
+final class RedisHandshake {
+    /** Clients choose features by this number. */
+    private static final String REDIS_VERSION = "7.2.0";
+
+    private static final String INFO = "# Server\r\nserver_name:tarn\r\nredis_version:" + REDIS_VERSION
+            + "\r\nredis_mode:standalone\r\n# Persistence\r\nloading:0\r\n# Replication\r\nrole:master\r\n"
+            + "# Cluster\r\ncluster_enabled:0\r\n";
+    private static final Map<String, String> CONFIG = Map.of("save", "", "appendonly", "no", "databases", "1");
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
+    private boolean resp3;
+    private @Nullable String clientName;
+
+    boolean resp3() {
+        return resp3;
+    }
+
+    @Nullable
+    Object answer(RedisCommand command) {
+        return switch (command.name()) {
+            case "HELLO" -> hello(command);
+            case "AUTH" ->
+                authenticate(
+                        command.size() > 1 ? command.text(0) : "default", command.text(command.size() > 1 ? 1 : 0));
+            case "PING" -> command.size() == 0 ? new Resp.Line("+PONG") : command.only();
+            case "ECHO" -> command.only();
+            case "SELECT" -> select(command);
+            case "CLIENT" -> client(command);
+            case "CONFIG" -> config(command);
+            case "COMMAND" -> describeCommands(command);
+            case "INFO" -> INFO;
+            case "READONLY", "READWRITE" -> Resp.OK;
+            default -> throw unknown(command.name());
+        };
+    }
+
+    /** AUTH and HELLO both end here. */
+    @SuppressWarnings("UnusedVariable")
+    private Object authenticate(String user, String password) {
+        throw invalid("AUTH called without any password configured for the default user");
+    }
+
+    private Object hello(RedisCommand command) {
+        String version = command.size() == 0 ? (resp3 ? "3" : "2") : command.text(0);
+        if (!version.equals("2") && !version.equals("3")) {
+            return new Resp.Line("-NOPROTO unsupported protocol version");
+        }
+        int next = 1;
+        while (next < command.size()) {
+            switch (command.keyword(next++)) {
+                case "AUTH" -> authenticate(command.text(next++), command.text(next++));
+                case "SETNAME" -> clientName = command.text(next++);
+                default -> throw invalid("Syntax error in HELLO option " + Inputs.quote(command.text(next - 1)));
+            }
+        }
+        resp3 = version.equals("3");
+        return ImmutableMap.of(
+                "server",
+                "tarn",
+                "version",
+                REDIS_VERSION,
+                "proto",
+                resp3 ? 3 : 2,
+                "id",
+                id,
+                "mode",
+                "standalone",
+                "role",
+                "master",
+                "modules",
+                List.of());
+    }
+
+    private @Nullable Object client(RedisCommand command) {
+        return switch (command.keyword(0)) {
+            case "SETNAME" -> {
+                clientName = command.text(1);
+                yield Resp.OK;
+            }
+            case "GETNAME" -> clientName;
+            case "ID" -> id;
+            case "SETINFO", "NO-EVICT", "NO-TOUCH", "CAPA" -> Resp.OK;
+            default -> throw invalid("unknown subcommand " + Inputs.quote(command.text(0)));
+        };
+    }
+
+    private static Object select(RedisCommand command) {
+        if (!RedisCommand.text(command.only()).equals("0")) {
+            throw invalid("DB index is out of range: name the dataset in the key, as DATASET:KEY");
+        }
+        return Resp.OK;
+    }
+
+    private static Object config(RedisCommand command) {
+        if (!command.keyword(0).equals("GET")) {
+            throw unknown("CONFIG " + command.keyword(0));
+        }
+        List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
+        return Maps.filterKeys(CONFIG, names::contains);
+    }
+
+    /** With no description, clients fall back on the one that they were built with. */
+    private static Object describeCommands(RedisCommand command) {
+        if (command.size() > 0) {
+            throw invalid("unknown subcommand " + Inputs.quote(command.text(0)));
+        }
+        return List.of();
+    }
+
+    private static TarnException unknown(String name) {
+        return invalid(
+                "unknown command " + Inputs.quote(name) + ": Tarn supports GET, MGET, EXISTS, HGET, HMGET, HGETALL,"
+                        + " SET, HSET, DEL, TARN.MGET, TARN.SCORE and TARN.SESSION");
+    }
+}

@@ -1,0 +1,170 @@
+package dev.tarn.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableMap;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Scores;
+import dev.tarn.client.Session;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import dev.tarn.records.ValueReader;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Redis command that reads.
+ *
+ * @param reply makes the reply from what each key has
+ */
+record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>, @Nullable Object> reply) {
+    static final Set<String> COMMANDS = Set.of(
+            "GET",
+            "MGET",
+            "EXISTS",
+            "TYPE",
+            "HGET",
+            "HMGET",
+            "HGETALL",
+            "HKEYS",
+            "HVALS",
+            "HLEN",
+            "HEXISTS",
+            "TARN.MGET",
+            "TARN.SCORE");
+
+    private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
+
+    /** One key's place in a batch-get. */
+    record Found(ReadResult<byte[]> result, int index, ValueReader reader, Session session) {
+        byte @Nullable [] value() {
+            return result.values().get(index);
+        }
+
+        boolean isBytes() {
+            return DatasetCodec.of(result.dataset()).isBytes();
+        }
+    }
+
+    RedisRead {
+        Limits.check("The number of keys", keys.size(), Limits.KEYS_PER_REQUEST);
+    }
+
+    static RedisRead parse(RedisCommand command) {
+        return switch (command.name()) {
+            case "GET" -> one(command.only(), null, RedisRead::whole);
+            case "MGET" ->
+                all(command, found -> found.stream().map(RedisRead::whole).toList());
+            case "EXISTS" ->
+                all(
+                        command,
+                        found -> found.stream()
+                                .filter(key -> key.value() != null)
+                                .count());
+            case "TYPE" -> one(command.only(), null, found -> new Resp.Line("+" + type(found)));
+            case "HGETALL" -> one(command.only(), null, RedisRead::fields);
+            case "HKEYS" ->
+                one(command.only(), null, found -> List.copyOf(fields(found).keySet()));
+            case "HVALS" ->
+                one(command.only(), null, found -> List.copyOf(fields(found).values()));
+            case "HLEN" -> one(command.only(), null, found -> fields(found).size());
+            case "HGET" -> field(command, value -> value);
+            case "HEXISTS" -> field(command, value -> value == null ? 0 : 1);
+            case "HMGET" -> someFields(command, values -> values);
+            case "TARN.MGET" -> described(command.from(0), null, "values", RedisRead::whole);
+            default -> score(command);
+        };
+    }
+
+    /** A hash has no schema, so a field that the dataset lacks must read as null and not fail the projection. */
+    RedisRead withoutProjection() {
+        return view instanceof View.Fields ? new RedisRead(keys, null, reply) : this;
+    }
+
+    private static RedisRead one(byte[] key, @Nullable View view, Function<Found, @Nullable Object> reply) {
+        return new RedisRead(List.of(RedisKey.parse(key)), view, found -> reply.apply(found.getFirst()));
+    }
+
+    private static RedisRead all(RedisCommand command, Function<List<Found>, @Nullable Object> reply) {
+        return new RedisRead(RedisKey.parseAll(command.from(0)), null, reply);
+    }
+
+    private static RedisRead field(RedisCommand command, Function<@Nullable Object, @Nullable Object> reply) {
+        command.require(command.size() == 2);
+        return someFields(command, values -> reply.apply(values.getFirst()));
+    }
+
+    private static RedisRead someFields(RedisCommand command, Function<List<?>, @Nullable Object> reply) {
+        List<String> names = command.from(1).stream().map(RedisCommand::text).toList();
+        return one(
+                command.bytes(0),
+                new View.Fields(names),
+                found -> reply.apply(names.stream().map(fields(found)::get).toList()));
+    }
+
+    private static RedisRead score(RedisCommand command) {
+        List<byte[]> keys = command.from(3);
+        View view = Inputs.score(command.text(0), command.text(1), Json.parse(command.bytes(2)));
+        return described(keys, view, "scores", RedisRead::scoreOf);
+    }
+
+    private static @Nullable Float scoreOf(Found found) {
+        ReadResult<byte[]> all = found.result();
+        List<byte @Nullable []> one = all.values().subList(found.index(), found.index() + 1);
+        return Scores.of(new ReadResult<>(one, all.version(), all.lagMs(), all.dataset()))
+                .values()
+                .getFirst();
+    }
+
+    /** A reply with the version, lag and session of the read. */
+    private static RedisRead described(
+            List<byte[]> given, @Nullable View view, String name, Function<Found, @Nullable Object> each) {
+        List<RedisKey> keys = RedisKey.parseAll(given);
+        RedisKey.oneDataset(keys);
+        return new RedisRead(keys, view, found -> {
+            Found first = found.getFirst();
+            return ImmutableMap.of(
+                    "version",
+                    first.result().version(),
+                    "lag_ms",
+                    first.result().lagMs(),
+                    "session",
+                    first.session().token(),
+                    name,
+                    found.stream().map(each).toList());
+        });
+    }
+
+    private static String type(Found found) {
+        return found.value() == null ? "none" : found.isBytes() ? "string" : "hash";
+    }
+
+    private static byte @Nullable [] whole(Found found) {
+        byte[] value = found.value();
+        return value == null || found.isBytes() ? value : found.reader().toJson(value);
+    }
+
+    /** Null fields are left out, as a hash has none. Strings lose their JSON quotes. */
+    private static Map<String, Object> fields(Found found) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        byte[] value = found.value();
+        if (value != null) {
+            List<byte[]> values = found.reader().toJsonFields(value);
+            for (Schema.Field field : found.reader().schema().getFields()) {
+                byte[] json = values.get(field.pos());
+                if (!Arrays.equals(json, JSON_NULL)) {
+                    fields.put(field.name(), json[0] == '"' ? Json.parse(json).textValue() : json);
+                }
+            }
+        }
+        return fields;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.Session;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The sessions of one Redis connection, one for each dataset. */
+final class RedisSessions {
+    private static final int PRUNE_ABOVE = 64;
+
+    private record Entry(Session session, long datasetId) {}
+
+    private final Datasets datasets;
+    private final Map<String, Entry> entries = new HashMap<>();
+
+    RedisSessions(Datasets datasets) {
+        this.datasets = datasets;
+    }
+
+    /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
+    Session get(String dataset) {
+        long id = datasets.id(dataset);
+        Entry entry = entries.get(dataset);
+        if (entry != null && entry.datasetId() == id) {
+            return entry.session();
+        }
+        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : new Session();
+        put(dataset, session);
+        return session;
+    }
+
+    void put(String dataset, Session session) {
+        if (entries.size() > PRUNE_ABOVE) {
+            entries.keySet().removeIf(name -> datasets.id(name) == 0);
+        }
+        entries.put(dataset, new Entry(session, datasets.id(dataset)));
+    }
+}
