@@ -1,0 +1,57 @@
+package dev.tarn.server.read;
+
+import com.google.common.cache.CacheBuilder;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Quota;
+import java.util.Map;
+
+/**
+ * Each dataset's read quota on this server. A read's size is known only afterwards, so it is charged then, and reads
+ * are refused while the dataset is more than a second's worth in debt. Thread-safe.
+ */
+final class Quotas {
+    private static final double BURST_MS = 1000;
+    private static final int MAX_DATASETS = 10_000;
+
+    private final Map<Long, Debt> debts = CacheBuilder.newBuilder()
+            .maximumSize(MAX_DATASETS)
+            .<Long, Debt>build()
+            .asMap();
+
+    boolean admit(Dataset dataset, long nowMs) {
+        return !isLimited(dataset.getQuota()) || debtOf(dataset).isSmall(nowMs);
+    }
+
+    void charge(Dataset dataset, int keys, int bytes) {
+        Quota quota = dataset.getQuota();
+        if (isLimited(quota)) {
+            debtOf(dataset)
+                    .add(Math.max(costMs(keys, quota.getKeysPerSecond()), costMs(bytes, quota.getBytesPerSecond())));
+        }
+    }
+
+    private Debt debtOf(Dataset dataset) {
+        return debts.computeIfAbsent(dataset.getId(), id -> new Debt());
+    }
+
+    private static boolean isLimited(Quota quota) {
+        return quota.getKeysPerSecond() > 0 || quota.getBytesPerSecond() > 0;
+    }
+
+    private static double costMs(int amount, long perSecond) {
+        return perSecond == 0 ? 0 : amount * 1000.0 / perSecond;
+    }
+
+    private static final class Debt {
+        private double paidOffAtMs = Double.NEGATIVE_INFINITY;
+
+        synchronized boolean isSmall(long nowMs) {
+            paidOffAtMs = Math.max(paidOffAtMs, nowMs);
+            return paidOffAtMs - nowMs < BURST_MS;
+        }
+
+        synchronized void add(double costMs) {
+            paidOffAtMs += costMs;
+        }
+    }
+}

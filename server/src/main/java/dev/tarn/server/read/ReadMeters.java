@@ -1,0 +1,61 @@
+package dev.tarn.server.read;
+
+import io.micrometer.core.instrument.Clock;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.TimeWindowPercentileHistogram;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** What the read path counts. */
+final class ReadMeters {
+    final Counter shed;
+    final Counter cold;
+
+    private final Clock clock;
+    private final Counter keys;
+    private final Counter bytes;
+    private final Timer latency;
+    private final TimeWindowPercentileHistogram recentMicros;
+
+    ReadMeters(MeterRegistry registry) {
+        clock = registry.config().clock();
+        keys = registry.counter("tarn.read.keys");
+        bytes = registry.counter("tarn.read.bytes");
+        shed = registry.counter("tarn.read.shed");
+        cold = registry.counter("tarn.read.cold");
+        latency = Timer.builder("tarn.read.latency")
+                .serviceLevelObjectives(LongStream.of(50, 100, 250, 500, 1000, 2500, 5000, 20_000, 100_000)
+                        .mapToObj(micros -> Duration.ofNanos(micros * 1000))
+                        .toArray(Duration[]::new))
+                .register(registry);
+        recentMicros = new TimeWindowPercentileHistogram(
+                clock,
+                DistributionStatisticConfig.builder()
+                        .percentiles(0.99)
+                        .expiry(Duration.ofSeconds(2))
+                        .bufferLength(2)
+                        .build()
+                        .merge(DistributionStatisticConfig.DEFAULT),
+                false);
+    }
+
+    long nanoTime() {
+        return clock.monotonicTime();
+    }
+
+    void record(int keyCount, int byteCount, long startNanos) {
+        long nanos = nanoTime() - startNanos;
+        keys.increment(keyCount);
+        bytes.increment(byteCount);
+        latency.record(nanos, TimeUnit.NANOSECONDS);
+        recentMicros.recordLong(nanos / 1000);
+    }
+
+    long p99Micros() {
+        return (long) recentMicros.takeSnapshot(0, 0, 0).percentileValues()[0].value();
+    }
+}
