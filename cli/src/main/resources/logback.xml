@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="dev.tarn" level="${TARN_LOG:-INFO}"/>
+  <!-- Warns many times a second while a peer is down. -->
+  <logger name="org.apache.kafka.clients.NetworkClient" level="ERROR"/>
   <root level="${TARN_LIBRARY_LOG:-ERROR}">
     <appender-ref ref="stderr"/>
   </root>
