@@ -74,7 +74,12 @@ abstract class Subcommand implements Callable<Integer> {
 
     /** The command's result: the document with --json, else the text. Call it once. */
     final void print(JsonNode document, Object text) {
-        spec.commandLine().getOut().println(json() ? document : text);
+        print(String.valueOf(json() ? document : text));
+    }
+
+    /** A result that is JSON with or without --json. */
+    final void print(String document) {
+        spec.commandLine().getOut().println(document);
     }
 
     /** Progress and remarks, on standard error. */
