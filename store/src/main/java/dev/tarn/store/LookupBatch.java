@@ -256,7 +256,7 @@ public final class LookupBatch {
             buffer = new byte[Math.max(size, Math.min(buffer.length * 2, KEPT_BUFFER_BYTES))];
         }
         // A copy from a file that was cut short fails late. It must not leave the last entry looking valid.
-        buffer[0] ^= 1;
+        EntryLayout.invalidate(buffer, 0);
         probe.mapping().copy(probe.position, buffer, 0, size);
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -7,6 +8,10 @@ import java.util.List;
  * source did, so their epochs and clocks stay exact.
  */
 final class SegmentMerger {
+    /** Where in the new file a key's entry went. */
+    record Copy(long hash, long identity, int position) {}
+
+    private final List<Copy> copies = new ArrayList<>();
     private final StreamTable table;
     private final FrameFile target;
     private final long trim;
@@ -24,7 +29,7 @@ final class SegmentMerger {
         this.end = StreamState.START;
     }
 
-    void merge(List<Segment> run) {
+    List<Copy> merge(List<Segment> run) {
         for (Segment segment : run) {
             try (FrameReader reader = segment.file.readNear(segment.from)) {
                 while (reader.hasNext()) {
@@ -35,6 +40,7 @@ final class SegmentMerger {
         if (end.position() > target.to()) {
             flush();
         }
+        return copies;
     }
 
     private void add(FeedChunk source) {
@@ -43,8 +49,11 @@ final class SegmentMerger {
         source.visit((start, size) -> {
             long offset = StreamLayout.offset(bytes, start);
             if (offset >= trim) {
-                long latest = index.offset(index.slotOf(bytes, start));
+                long hash = StreamLayout.hash(bytes, start);
+                long identity = StreamIndex.identity(bytes, start);
+                long latest = index.offset(index.slotOf(hash, identity));
                 if (latest == offset) {
+                    copies.add(new Copy(hash, identity, Math.toIntExact(target.size() + chunk.size())));
                     chunk.copy(bytes, start, size);
                 } else {
                     completeAt = Math.max(completeAt, latest + 1);

@@ -2,6 +2,7 @@ package dev.tarn.store;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ public final class StreamStore implements AutoCloseable {
 
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
     private static final int SCAN_BYTES = 1 << 20;
+    /** How many keys compaction moves while the writer waits. */
+    private static final int RELOCATIONS_AT_ONCE = 1024;
 
     private final StreamFiles files;
     private final CompactionPolicy policy;
@@ -190,7 +193,7 @@ public final class StreamStore implements AutoCloseable {
             if (run.isEmpty()) {
                 return false;
             }
-            install(run, merge(run, trim));
+            merge(run, trim);
             return true;
         }
     }
@@ -273,21 +276,23 @@ public final class StreamStore implements AutoCloseable {
         return segment;
     }
 
-    private FrameFile merge(List<Segment> run, long trim) {
+    private void merge(List<Segment> run, long trim) {
         long from = run.getFirst().from;
         FrameFile draft = new FrameFile(files.draft(), from);
+        Path target = files.newSegment(from);
+        List<SegmentMerger.Copy> copies;
         try {
-            new SegmentMerger(table, draft, trim, policy.chunkBytes()).merge(run);
-            Path target = files.newSegment(from);
+            copies = new SegmentMerger(table, draft, trim, policy.chunkBytes()).merge(run);
             Disk.publish(draft.path(), target);
-            return draft.movedTo(target);
-        } finally {
+        } catch (RuntimeException e) {
             Disk.delete(draft.path());
+            Disk.delete(target);
+            throw e;
         }
+        install(run, draft.movedTo(target), copies);
     }
 
-    /** Moves the index over chunk by chunk, so that the writer never waits long. */
-    private void install(List<Segment> run, FrameFile file) {
+    private void install(List<Segment> run, FrameFile file, List<SegmentMerger.Copy> copies) {
         Segment merged;
         synchronized (table) {
             merged = table.register(run.getFirst().from, file);
@@ -298,13 +303,9 @@ public final class StreamStore implements AutoCloseable {
             abandon(merged);
             throw e;
         }
-        try (FrameReader reader = file.readNear(merged.from)) {
-            while (reader.hasNext()) {
-                long position = reader.position();
-                FeedChunk chunk = new FeedChunk(reader.next());
-                synchronized (table) {
-                    table.relocate(chunk, merged, position);
-                }
+        for (List<SegmentMerger.Copy> some : Lists.partition(copies, RELOCATIONS_AT_ONCE)) {
+            synchronized (table) {
+                table.relocate(some, merged);
             }
         }
         synchronized (table) {

@@ -116,17 +116,16 @@ final class StreamTable {
         });
     }
 
-    /** Points the index to a chunk's copies of the entries that are still live. */
-    void relocate(FeedChunk chunk, Segment segment, long position) {
-        byte[] bytes = chunk.bytes();
-        chunk.visit((start, size) -> {
-            int slot = index.slotOf(bytes, start);
-            if (index.offset(slot) == StreamLayout.offset(bytes, start)) {
+    /** Points the index to the copies in a merged segment, but for keys that have been written since. */
+    void relocate(List<SegmentMerger.Copy> copies, Segment merged) {
+        for (SegmentMerger.Copy copy : copies) {
+            int slot = index.slotOf(copy.hash(), copy.identity());
+            if (index.offset(slot) < merged.file.to()) {
                 release(slot);
-                index.move(slot, segment.location(position + start));
-                retain(segment, size);
+                index.move(slot, merged.location(copy.position()));
+                retain(merged, index.size(slot));
             }
-        });
+        }
     }
 
     boolean needsPurge(long trim) {

@@ -23,6 +23,11 @@ public record EntryLayout(int headerBytes) {
         return LittleEndian.getInt(bytes, entry + VALUE_LENGTH);
     }
 
+    /** Spoils an entry's header, so that it can't pass for valid. */
+    public static void invalidate(byte[] bytes, int entry) {
+        LittleEndian.putInt(bytes, entry + VALUE_LENGTH, -1);
+    }
+
     /** The size that an entry would have. Refuses a key or value past the {@link Limits}. */
     public int sizeOf(byte[] key, byte[] value) {
         Limits.checkKey(key);

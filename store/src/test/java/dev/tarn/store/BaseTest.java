@@ -1,0 +1,174 @@
+package dev.tarn.store;
+
+import static dev.tarn.store.Fixtures.ABSENT;
+import static dev.tarn.store.Fixtures.ATTEMPT;
+import static dev.tarn.store.Fixtures.CLOSED;
+import static dev.tarn.store.Fixtures.answer;
+import static dev.tarn.store.Fixtures.append;
+import static dev.tarn.store.Fixtures.applyPut;
+import static dev.tarn.store.Fixtures.assertFails;
+import static dev.tarn.store.Fixtures.baseAnswers;
+import static dev.tarn.store.Fixtures.batch;
+import static dev.tarn.store.Fixtures.block;
+import static dev.tarn.store.Fixtures.flip;
+import static dev.tarn.store.Fixtures.key;
+import static dev.tarn.store.Fixtures.manifest;
+import static dev.tarn.store.Fixtures.read;
+import static dev.tarn.store.Fixtures.scrub;
+import static dev.tarn.store.Fixtures.sealedBase;
+import static dev.tarn.store.Fixtures.truncate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BaseTest {
+    @TempDir
+    Path dir;
+
+    private StreamStore stream;
+
+    @BeforeEach
+    void openStream() {
+        stream = StreamStore.open(dir.resolve("stream"), 4096);
+    }
+
+    @Test
+    void findsEveryKeyAndNoOtherAfterReopening() {
+        sealedBase(dir.resolve("base"), 50_000).close();
+        try (Base base = Base.open(dir.resolve("base"))) {
+            base.warm(Long.MAX_VALUE);
+            scrub(base);
+            assertThat(read(stream, base, 0, 60_000)).isEqualTo(baseAnswers(50_000, 60_000));
+        }
+    }
+
+    @Test
+    void anEmptyPartitionAnswersAbsent() {
+        try (Base base = Base.open(dir.resolve("base"))) {
+            assertThat(read(stream, base, 0, 1)).containsExactly(CLOSED);
+            base.seal(manifest(0), 0);
+            base.warm(Long.MAX_VALUE);
+            scrub(base);
+            assertThat(read(stream, base, 0, 1)).containsExactly(ABSENT);
+        }
+    }
+
+    @Test
+    void skipsOtherAttemptsAndBlocksPastTheEnd() {
+        try (Base base = Base.open(dir.resolve("base"))) {
+            byte[] counted = block(ATTEMPT, 0, 5);
+            append(base, block(8, 0, 10), counted, block(ATTEMPT, 5, 10));
+            base.seal(manifest(2, counted), 0);
+            assertThat(read(stream, base, 0, 10)).isEqualTo(baseAnswers(5, 10));
+            List<String> values = new ArrayList<>();
+            base.forEach((_, value) -> values.add(new String(value, UTF_8)));
+            assertThat(values).isEqualTo(baseAnswers(5, 5));
+        }
+    }
+
+    @Test
+    void reportsADuplicateWithItsKey() {
+        Base base = Base.open(dir.resolve("base"));
+        byte[][] blocks = {block(ATTEMPT, 0, 5), block(ATTEMPT, 4, 9)};
+        append(base, blocks);
+        assertThatThrownBy(() -> base.seal(manifest(2, blocks), 0))
+                .isInstanceOfSatisfying(
+                        BadPushException.class,
+                        e -> assertThat(e.failure().getDuplicateKey().toByteArray())
+                                .isEqualTo(key(4)));
+        assertThat(base.sealed()).isFalse();
+    }
+
+    @Test
+    void blamesThePushForWrongTotalsAndMalformedBlocks() {
+        Base base = Base.open(dir.resolve("base"));
+        append(base, block(ATTEMPT, 0, 5), new byte[] {1, 2, 3});
+        for (byte[] claimed : List.of(block(ATTEMPT, 0, 4), block(ATTEMPT, 0, 6), block(ATTEMPT, 1, 6))) {
+            assertThatThrownBy(() -> base.seal(manifest(1, claimed), 0))
+                    .isInstanceOf(BadPushException.class)
+                    .hasMessageContaining("manifest");
+        }
+        assertThatThrownBy(() -> base.seal(manifest(2, block(ATTEMPT, 0, 5)), 0))
+                .isInstanceOf(BadPushException.class)
+                .hasMessageContaining("offset 1");
+    }
+
+    @Test
+    void blamesTheDiskForDamageAfterAppending() throws IOException {
+        Base base = Base.open(dir.resolve("base"));
+        append(base, block(ATTEMPT, 0, 5));
+        flip(dir.resolve("base/blocks"), 70);
+        assertFails(ErrorCode.CORRUPT, () -> base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0));
+        assertFails(ErrorCode.CORRUPT, () -> base.read(0, 1));
+    }
+
+    @Test
+    void aPeerResumesItsCopyAfterTornWrites() throws IOException {
+        Random random = new Random(1);
+        byte[][] blocks = IntStream.range(0, 100)
+                .mapToObj(i -> block(ATTEMPT, i * 50, i * 50 + 50))
+                .toArray(byte[][]::new);
+        Base building = Base.open(dir.resolve("source"));
+        append(building, Arrays.copyOf(blocks, 40));
+        assertThat(building.append(40, BaseFeed.newBuilder().setTo(45).build())).isTrue();
+        assertThat(building.append(40, BaseFeed.newBuilder().setTo(50).build())).isFalse();
+        append(building, Arrays.copyOfRange(blocks, 40, 100));
+        building.seal(manifest(105, blocks), 0);
+        building.close();
+
+        Base source = Base.open(dir.resolve("source"));
+        Base copy = Base.open(dir.resolve("copy"));
+        while (copy.position() < 105) {
+            copy.append(copy.position(), source.read(copy.position(), random.nextInt(5000)));
+            if (random.nextInt(3) == 0) {
+                copy.close();
+                truncate(dir.resolve("copy/blocks"), copy.diskBytes() - random.nextInt(30));
+                copy = Base.open(dir.resolve("copy"));
+            }
+        }
+        copy.seal(manifest(105, blocks), 0);
+        assertThat(read(stream, copy, 0, 5001)).isEqualTo(baseAnswers(5000, 5001));
+        assertThat(copy.read(105, 1000).getTo()).isEqualTo(105);
+    }
+
+    @Test
+    void aBaseDeletedUnderALookupReadsAsClosed() {
+        Base base = sealedBase(dir.resolve("base"), 2);
+        LookupBatch batch = batch(stream, base, 0, 2);
+        batch.locate();
+        batch.startLoading(0);
+        assertThat(batch.isResident(0)).isTrue();
+        assertThat(batch.locatedBytes(0)).isEqualTo(21);
+        base.delete();
+        batch.touch();
+        batch.startLoading(0);
+        assertThat(answer(batch, 0)).isEqualTo(CLOSED);
+        assertThat(read(stream, base, 0, 3)).containsOnly(CLOSED);
+        assertThat(dir.resolve("base")).doesNotExist();
+    }
+
+    @Test
+    void keysWithTheSameHashAreToldApart() {
+        try (Base base = sealedBase(dir.resolve("base"), 2)) {
+            applyPut(stream, 0, "streamed");
+            LookupBatch batch = new LookupBatch();
+            batch.add(key(9), 0, key(9).length, KeyHash.of(key(0)), stream, base, 0);
+            batch.run();
+            assertThat(answer(batch, 0)).isEqualTo(ABSENT);
+        }
+    }
+}

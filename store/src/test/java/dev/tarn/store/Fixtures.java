@@ -1,0 +1,150 @@
+package dev.tarn.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.Manifest;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Block;
+import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.store.LookupBatch.Result;
+import dev.tarn.store.StreamEntry.Kind;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Keys, values and stores for tests. Answers are compared as text: the value, or the result's name. */
+final class Fixtures {
+    static final long ATTEMPT = 7;
+    static final String ABSENT = Result.ABSENT.name();
+    static final String CORRUPT = Result.CORRUPT.name();
+    static final String CLOSED = Result.CLOSED.name();
+
+    private Fixtures() {}
+
+    static byte[] key(int number) {
+        return ("key-" + number).getBytes(UTF_8);
+    }
+
+    static String baseValue(int number) {
+        return "base-" + number;
+    }
+
+    static StreamEntry put(int key, long offset, String value) {
+        return new StreamEntry(key(key), offset, Kind.PUT, value.getBytes(UTF_8));
+    }
+
+    /** Applies one put, at the store's position. */
+    static void applyPut(StreamStore store, int key, String value) {
+        long offset = store.state().position();
+        store.apply(new FeedChunkBuilder(offset).add(put(key, offset, value)).finish(offset + 1, 1, offset));
+    }
+
+    /** A block of the keys {@code [first, end)}. */
+    static byte[] block(long attempt, int first, int end) {
+        BlockBuilder builder = new BlockBuilder(attempt);
+        IntStream.range(first, end)
+                .forEach(i -> builder.add(key(i), baseValue(i).getBytes(UTF_8)));
+        return builder.finish();
+    }
+
+    static void append(Base base, byte[]... blocks) {
+        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(base.position() + blocks.length);
+        for (int i = 0; i < blocks.length; i++) {
+            feed.addBlocksBuilder().setOffset(base.position() + i).setBlock(ByteString.copyFrom(blocks[i]));
+        }
+        assertThat(base.append(base.position(), feed.build())).isTrue();
+    }
+
+    static Manifest manifest(long endOffset, byte[]... counted) {
+        BlockTotals totals = Arrays.stream(counted)
+                .map(block -> Block.parse(block).totals())
+                .reduce(BlockTotals.NONE, BlockTotals::plus);
+        return Manifest.newBuilder()
+                .addAttempts(ATTEMPT)
+                .addPartitions(totals.toManifest(endOffset))
+                .build();
+    }
+
+    static Base sealedBase(Path directory, int keys) {
+        Base base = Base.open(directory);
+        byte[][] blocks = {block(ATTEMPT, 0, keys / 2), block(ATTEMPT, keys / 2, keys)};
+        append(base, blocks);
+        base.seal(manifest(2, blocks), 0);
+        return base;
+    }
+
+    /** A batch of the keys {@code [0, keys)}, not yet run. */
+    static LookupBatch batch(StreamStore stream, Base base, long cut, int keys) {
+        LookupBatch batch = new LookupBatch();
+        for (int i = 0; i < keys; i++) {
+            byte[] key = key(i);
+            batch.add(key, 0, key.length, KeyHash.of(key), stream, base, cut);
+        }
+        return batch;
+    }
+
+    static List<String> read(StreamStore stream, Base base, long cut, int keys) {
+        LookupBatch batch = batch(stream, base, cut, keys);
+        batch.run();
+        return IntStream.range(0, keys).mapToObj(i -> answer(batch, i)).toList();
+    }
+
+    static String answer(LookupBatch batch, int key) {
+        Result result = batch.read(key);
+        return switch (result) {
+            case FOUND -> new String(batch.value(), UTF_8);
+            case COMPOSED -> "composed " + new String(batch.value(), UTF_8);
+            default -> result.name();
+        };
+    }
+
+    static List<String> baseAnswers(int present, int keys) {
+        return IntStream.range(0, keys)
+                .mapToObj(i -> i < present ? baseValue(i) : ABSENT)
+                .toList();
+    }
+
+    static void scrub(Base base) {
+        long cursor = 0;
+        while (cursor != Base.SCRUBBED) {
+            cursor = base.scrub(cursor, 100);
+        }
+    }
+
+    static void compactFully(StreamStore store) {
+        for (int steps = 0; store.compact(); steps++) {
+            assertThat(steps).isLessThan(10_000);
+        }
+    }
+
+    static void flip(Path file, long position) throws IOException {
+        try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
+            access.seek(position);
+            int old = access.read();
+            access.seek(position);
+            access.write(old ^ 1 << position % 8);
+        }
+    }
+
+    static void truncate(Path file, long size) throws IOException {
+        try (RandomAccessFile access = new RandomAccessFile(file.toFile(), "rw")) {
+            access.setLength(size);
+        }
+    }
+
+    static void assertFails(ErrorCode code, Runnable action) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        TarnException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+}
