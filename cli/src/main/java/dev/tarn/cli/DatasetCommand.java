@@ -55,11 +55,17 @@ final class DatasetCommand {
         @Nullable
         Integer partitions;
 
-        @Option(names = "--rewind", paramLabel = "AGE", description = "The age of a push's data when it has no --as-of.")
+        @Option(
+                names = "--rewind",
+                paramLabel = "AGE",
+                description = "The age of a push's data when it has no --as-of.")
         @Nullable
         Duration rewind;
 
-        @Option(names = "--ttl", paramLabel = "AGE", description = "How long a streamed write lives. Default: for ever.")
+        @Option(
+                names = "--ttl",
+                paramLabel = "AGE",
+                description = "How long a streamed write lives. Default: for ever.")
         Duration ttl = Duration.ZERO;
 
         @Override
@@ -124,7 +130,9 @@ final class DatasetCommand {
                 print(document.putNull("schema"), name + " has no schema.");
                 return;
             }
-            document.set("schema", new ObjectMapper().readTree(dataset.getSchemasList().getLast()));
+            document.set(
+                    "schema",
+                    new ObjectMapper().readTree(dataset.getSchemasList().getLast()));
             print(document, document.get("schema").toPrettyString());
         }
     }

@@ -1,7 +1,6 @@
 package dev.tarn.cli;
 
 import static dev.tarn.cli.DemoData.DATASET;
-import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.TarnClient;
@@ -10,7 +9,6 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.local.Poll;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,10 +51,7 @@ final class DemoCommand extends Subcommand {
 
     private void serve(LocalCluster cluster, Path secondNight, Instant asOf) throws InterruptedException {
         try (TarnClient client = TarnClient.connect(cluster.config(), HOME_REGION);
-                DemoTraffic traffic = new DemoTraffic(
-                        client.raw(DATASET),
-                        DatasetCodec.of(await(client.admin().describe(DATASET))),
-                        screen)) {
+                DemoTraffic traffic = new DemoTraffic(client.records(DATASET), screen)) {
             step("3. An application in %s reads %d keys every %d ms, and checks each value."
                     .formatted(HOME_REGION, DemoTraffic.KEYS_PER_READ, DemoTraffic.REQUEST_INTERVAL_MS));
             traffic.startReading();

@@ -1,12 +1,11 @@
 package dev.tarn.cli;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
@@ -32,17 +31,15 @@ final class DemoData {
         Path file = dir.resolve("night-" + night + ".jsonl");
         try (Writer out = Files.newBufferedWriter(file)) {
             for (int user = 0; user < USERS; user++) {
-                out.write(row(user, night) + "\n");
+                out.write("{\"user_id\": " + user + ", \"revision\": " + night + ", \"items\": " + items(user, night)
+                        + "}\n");
             }
         }
         return file;
     }
 
-    static ObjectNode row(long user, long revision) {
-        ObjectNode row = Output.object().put("user_id", user).put("revision", revision);
-        ArrayNode items = row.putArray("items");
-        items(user, revision).forEach(items::add);
-        return row;
+    static Map<String, Object> value(long user, long revision) {
+        return Map.of("revision", revision, "items", items(user, revision));
     }
 
     /** Whether the value was written for this user, and either was streamed or belongs to the version that was read. */

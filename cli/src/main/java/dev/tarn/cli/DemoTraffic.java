@@ -3,35 +3,31 @@ package dev.tarn.cli;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
-import dev.tarn.client.Write;
-import dev.tarn.records.DatasetCodec;
-import java.util.Arrays;
+import dev.tarn.client.RecordDataset;
+import dev.tarn.client.RecordWrite;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
 
 /** An application: it batch-gets on a fixed schedule, checks every value, and streams updates. */
 final class DemoTraffic implements AutoCloseable {
     static final int KEYS_PER_READ = 100;
     static final int REQUEST_INTERVAL_MS = 20;
 
-    private final RawDataset dataset;
-    private final DatasetCodec codec;
+    private final RecordDataset dataset;
     private final DemoScreen screen;
     // The fields below belong to this one thread.
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nextRevision = DemoData.FIRST_STREAMED_REVISION;
 
-    DemoTraffic(RawDataset dataset, DatasetCodec codec, DemoScreen screen) {
+    DemoTraffic(RecordDataset dataset, DemoScreen screen) {
         this.dataset = dataset;
-        this.codec = codec;
         this.screen = screen;
     }
 
@@ -50,32 +46,31 @@ final class DemoTraffic implements AutoCloseable {
     }
 
     private void read() {
-        long[] users = random.longs(KEYS_PER_READ, 0, DemoData.USERS).toArray();
-        List<byte[]> keys = Arrays.stream(users).mapToObj(codec.keys()::fromJava).toList();
+        List<Long> users =
+                random.longs(KEYS_PER_READ, 0, DemoData.USERS).boxed().toList();
         long start = System.nanoTime();
-        dataset.getAllAsync(keys, ReadOptions.DEFAULT).whenComplete((result, failure) -> {
-            long nanos = System.nanoTime() - start;
-            if (failure != null) {
-                screen.readFailed(failure);
-            } else {
-                thread.execute(() -> screen.read(nanos, result, countWrong(users, result)));
-            }
-        });
+        dataset.getAllAsync(users, ReadOptions.DEFAULT)
+                .whenCompleteAsync(
+                        (result, failure) -> {
+                            if (failure == null) {
+                                screen.read(System.nanoTime() - start, result, countWrong(users, result));
+                            } else {
+                                screen.readFailed(failure);
+                            }
+                        },
+                        thread);
     }
 
-    private long countWrong(long[] users, ReadResult<byte[]> result) {
-        return IntStream.range(0, users.length)
-                .filter(index -> {
-                    byte[] value = result.values().get(index);
-                    return !DemoData.isRight(
-                            users[index], result.version(), value == null ? null : codec.values().toRecord(value));
-                })
+    private static long countWrong(List<Long> users, ReadResult<GenericRecord> result) {
+        return IntStream.range(0, users.size())
+                .filter(index -> !DemoData.isRight(
+                        users.get(index), result.version(), result.values().get(index)))
                 .count();
     }
 
     private void write() {
-        ObjectNode row = DemoData.row(random.nextLong(DemoData.ACTIVE_USERS), nextRevision++);
-        Write put = Write.put(codec.keys().fromJsonRow(row), codec.values().fromJsonRow(row));
+        long user = random.nextLong(DemoData.ACTIVE_USERS);
+        RecordWrite put = RecordWrite.put(user, DemoData.value(user, nextRevision++));
         dataset.writeAsync(List.of(put)).thenAccept(result -> {
             if (result.saved()) {
                 screen.writeSaved();

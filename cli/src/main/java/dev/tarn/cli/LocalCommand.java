@@ -62,7 +62,8 @@ final class LocalCommand {
                     Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS),
                     Objects.requireNonNullElse(port, Layout.DEFAULT_PORT)));
             LocalCluster cluster = LocalCluster.existsIn(dir()) ? reopen() : LocalCluster.create(dir(), layout);
-            note("Starting " + cluster.nodes().stream().filter(node -> !node.isUp()).count() + " nodes...");
+            note("Starting "
+                    + cluster.nodes().stream().filter(node -> !node.isUp()).count() + " nodes...");
             cluster.up();
             print(list(cluster).document(), welcome(cluster));
         }
@@ -70,7 +71,8 @@ final class LocalCommand {
         private LocalCluster reopen() {
             LocalCluster cluster = LocalCluster.open(dir());
             NodeConfig first = cluster.config().nodes().getFirst();
-            int actualServers = cluster.config().nodes(Role.SERVER, first.region()).size();
+            int actualServers =
+                    cluster.config().nodes(Role.SERVER, first.region()).size();
             if ((servers != null && servers != actualServers) || (port != null && port != first.port())) {
                 note("The cluster exists, and keeps its " + actualServers + " servers a region and its ports from "
                         + first.port() + ".");
@@ -108,7 +110,8 @@ final class LocalCommand {
         @Override
         void run() {
             LocalCluster cluster = LocalCluster.open(dir());
-            for (LocalNode node : cluster.start(names.stream().map(cluster::node).toList(), READY_WAIT)) {
+            for (LocalNode node :
+                    cluster.start(names.stream().map(cluster::node).toList(), READY_WAIT)) {
                 note(node.name() + " runs, but is not ready yet. Its log is " + node.logFile());
             }
             print(list(cluster).document(), "Started " + String.join(", ", names) + ".");

@@ -66,7 +66,8 @@ final class MonitoringServer implements AutoCloseable {
         } catch (IOException e) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
-                    node.name() + " can't listen on " + node.listen() + ":" + node.metricsPort() + ": " + e.getMessage(),
+                    node.name() + " can't listen on " + node.listen() + ":" + node.metricsPort() + ": "
+                            + e.getMessage(),
                     e);
         }
     }

@@ -3,6 +3,7 @@ package dev.tarn.cli;
 import com.google.common.base.Strings;
 import dev.tarn.broker.BrokerNode;
 import dev.tarn.controller.ControllerNode;
+import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -108,6 +109,19 @@ abstract class NodeCommand extends Subcommand {
         Started start(NodeConfig node, MeterRegistry metrics) {
             ControllerNode controller = ControllerNode.start(cluster(), node, metrics);
             return new Started(controller, controller::ready);
+        }
+    }
+
+    @Command(name = "gateway", description = "Run an HTTP and Redis gateway.")
+    static final class Gateway extends NodeCommand {
+        Gateway() {
+            super(Role.GATEWAY);
+        }
+
+        @Override
+        Started start(NodeConfig node, MeterRegistry metrics) {
+            GatewayNode gateway = GatewayNode.start(cluster(), node, metrics);
+            return new Started(gateway, gateway::ready);
         }
     }
 }

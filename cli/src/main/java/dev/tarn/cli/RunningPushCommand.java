@@ -57,7 +57,8 @@ abstract class RunningPushCommand extends AdminCommand {
             Push push = push(state, pushId);
             if (push.getStage() != Push.Stage.ACTIVATED) {
                 throw new TarnException(
-                        ErrorCode.CONFLICT, "The push was aborted: " + push.getFailure().getMessage());
+                        ErrorCode.CONFLICT,
+                        "The push was aborted: " + push.getFailure().getMessage());
             }
             long version = push.getVersion();
             await(admin.awaitServed(name, version, TIMEOUT));

@@ -43,7 +43,9 @@ final class StatusCommand extends AdminCommand {
                 replicas.add(row);
             });
         }
-        print(new ObjectMapper().valueToTree(status), dataset + " is at version " + status.version() + ".\n\n" + replicas);
+        print(
+                new ObjectMapper().valueToTree(status),
+                dataset + " is at version " + status.version() + ".\n\n" + replicas);
     }
 
     private void showOverview(ClusterState state) {

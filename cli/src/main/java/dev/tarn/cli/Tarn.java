@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
             TestCommand.class,
             LocalCommand.class,
             DatasetCommand.class,
+            GetCommand.class,
             StatusCommand.class,
             VersionsCommand.class,
             RollbackCommand.class,
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             RegionCommand.class,
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
+            NodeCommand.Gateway.class,
             HelpCommand.class,
         })
 public final class Tarn {

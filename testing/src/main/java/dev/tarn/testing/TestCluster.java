@@ -65,7 +65,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** Such as {@code http://127.0.0.1:24012}. */
     public URI gateway(String region) {
-        return URI.create("http://" + config().nodes(Role.GATEWAY, region).get(0).address());
+        return URI.create(
+                "http://" + config().nodes(Role.GATEWAY, region).get(0).address());
     }
 
     /** Runs {@code tarn ARGS --json}, which must succeed, and returns its document. */
@@ -91,7 +92,9 @@ public final class TestCluster implements AutoCloseable {
         ProcessBuilder command = CommandRunner.tarn(args);
         command.environment().put("TARN_CLUSTER", file().toString());
         command.environment()
-                .put(LocalCluster.OWNER_VARIABLE, String.valueOf(ProcessHandle.current().pid()));
+                .put(
+                        LocalCluster.OWNER_VARIABLE,
+                        String.valueOf(ProcessHandle.current().pid()));
         return command;
     }
 
