@@ -48,7 +48,16 @@ final class EncodedWrites {
                 : record.getPut().size();
     }
 
+    /** Bytes that would be corrupt in a store are merely invalid as input. */
     private StreamRecord checked(StreamRecord record) {
+        try {
+            return validated(record);
+        } catch (TarnException e) {
+            throw e.code() == ErrorCode.CORRUPT ? new TarnException(ErrorCode.INVALID, e.getMessage(), e) : e;
+        }
+    }
+
+    private StreamRecord validated(StreamRecord record) {
         Limits.check("A value's size in bytes", valueBytes(record), Limits.VALUE_BYTES);
         if (record.hasSet()) {
             if (codec.isBytes()) {

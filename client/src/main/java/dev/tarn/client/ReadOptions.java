@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How to read. Start from {@link #DEFAULT} or {@link #in}. */
 public record ReadOptions(@Nullable Session session, Duration timeout) {
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+
     /** No session, and a timeout that outlasts a failover of the log. */
     public static final ReadOptions DEFAULT = new ReadOptions(null, Duration.ofSeconds(10));
-
-    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     public ReadOptions {
         if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(MAX_TIMEOUT) > 0) {
