@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
             NodeCommand.Gateway.class,
+            BenchCommand.class,
             HelpCommand.class,
         })
 public final class Tarn {

@@ -1,0 +1,118 @@
+package dev.tarn.bench;
+
+import static java.util.stream.Collectors.averagingLong;
+
+import com.google.common.base.Stopwatch;
+import dev.tarn.bench.Workload.Event;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.Future.State;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+
+/** Runs a workload on a dataset of its own: the first push, the load, and the timeline of pushes and rollbacks. */
+public final class Benchmark {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final Workload workload;
+    private final TarnTarget target;
+    private final Corpus corpus;
+    private final Consumer<String> progress;
+    private final List<EventReport> events = new ArrayList<>();
+    private long pushes;
+
+    /** @param seconds from the command until the healthy regions served the version */
+    public record EventReport(int atSecond, String action, long version, double seconds) {}
+
+    public record Report(double worstP99Ms, long wrongReads, List<WindowReport> windows, List<EventReport> events) {
+        public String summary() {
+            return String.format(
+                    Locale.ROOT,
+                    "Worst window: p99 %.2f ms. Mean CPU per key: server %.0f ns, client %.0f ns. Failed: %d. Wrong: %d.",
+                    worstP99Ms,
+                    windows.stream().collect(averagingLong(WindowReport::serverNanosPerKey)),
+                    windows.stream().collect(averagingLong(WindowReport::clientNanosPerKey)),
+                    windows.stream()
+                            .mapToLong(window -> window.failedReads() + window.failedWrites())
+                            .sum(),
+                    wrongReads);
+        }
+    }
+
+    private Benchmark(Workload workload, TarnTarget target, Consumer<String> progress) {
+        this.workload = workload;
+        this.target = target;
+        this.corpus = new Corpus(workload);
+        this.progress = progress;
+    }
+
+    /** @param servers those whose CPU time counts, if they run on this machine */
+    public static Report run(
+            Workload workload,
+            ClusterConfig cluster,
+            String region,
+            int clients,
+            List<LocalNode> servers,
+            Consumer<String> progress) {
+        String dataset = "bench-" + UUID.randomUUID();
+        try (TarnTarget target = new TarnTarget(cluster, region, dataset, clients, servers);
+                FreshnessProbe probe = new FreshnessProbe(cluster, dataset)) {
+            target.create(workload.partitions());
+            try {
+                return new Benchmark(workload, target, progress).run(probe);
+            } finally {
+                target.delete();
+            }
+        }
+    }
+
+    private Report run(FreshnessProbe probe) {
+        Load load = new Load(workload, target, PATIENCE);
+        perform(new Event(-workload.warmupSeconds(), Workload.Action.PUSH), load);
+        FutureTask<?> timeline = new FutureTask<>(() -> playTimeline(load), null);
+        List<Runnable> alongside = new ArrayList<>(List.of(timeline));
+        if (workload.writesPerSecond() > 0) {
+            alongside.add(() -> probe.run(load, target));
+        }
+        progress.accept(WindowReport.HEADING);
+        List<WindowReport> windows = load.run(alongside, window -> progress.accept(window.line()));
+        if (timeline.state() == State.FAILED) {
+            throw TarnException.from(timeline.exceptionNow());
+        }
+        return new Report(
+                windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
+                windows.stream().mapToLong(WindowReport::wrongReads).sum(),
+                windows,
+                List.copyOf(events));
+    }
+
+    private void playTimeline(Load load) {
+        workload.events().stream()
+                .sorted(Comparator.comparingInt(Event::atSecond))
+                .forEach(event -> {
+                    Load.sleepUntil(load.nanosAt(event.atSecond()));
+                    perform(event, load);
+                });
+    }
+
+    private void perform(Event event, Load load) {
+        Stopwatch watch = Stopwatch.createStarted();
+        boolean isPush = event.action() == Workload.Action.PUSH;
+        long version = isPush ? target.push(corpus, ++pushes).version() : target.rollBack();
+        if (isPush && !load.checker().shows(version, pushes)) {
+            throw new TarnException(ErrorCode.CORRUPT, "Version " + version + " showed another push's values");
+        }
+        String action = isPush ? "push" : "rollback";
+        events.add(new EventReport(
+                event.atSecond(), action, version, watch.elapsed().toMillis() / 1000.0));
+        progress.accept("The " + action + " is served as version " + version + " after " + watch);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tarn.bench;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * A workload's keys and values. A value is its key's number, a tag that names the push or write, and random bytes
+ * that follow from those two. So any answer can be checked, byte for byte, without remembering what was written.
+ */
+public final class Corpus {
+    static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    private static final byte[] KEY_TEMPLATE = "key:000000000000".getBytes(StandardCharsets.US_ASCII);
+    private static final int BODY_STARTS = 1 << 16;
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    private final Workload workload;
+    private final byte[] noise;
+
+    public Corpus(Workload workload) {
+        this.workload = workload;
+        noise = new byte[BODY_STARTS + workload.valueBytes().max()];
+        new SplittableRandom(workload.seed()).nextBytes(noise);
+    }
+
+    /** Keys from this number on are never written. */
+    public int keys() {
+        return workload.keys();
+    }
+
+    public static byte[] key(long number) {
+        byte[] key = KEY_TEMPLATE.clone();
+        int digit = key.length;
+        for (long rest = number; rest > 0; rest /= 10) {
+            key[--digit] = (byte) ('0' + rest % 10);
+        }
+        return key;
+    }
+
+    /** A push's tag is positive, and a streamed write's is negative. */
+    public byte[] value(long number, long tag) {
+        long hash = hash(number, tag);
+        int size = size(hash);
+        return ByteBuffer.allocate(size)
+                .putLong(number)
+                .putLong(tag)
+                .put(noise, bodyStart(hash), size - HEADER_BYTES)
+                .array();
+    }
+
+    /** The value's tag, or 0 if it is no value of that key. */
+    long tagOf(long number, byte[] value) {
+        ByteBuffer header = ByteBuffer.wrap(value);
+        if (value.length < HEADER_BYTES || header.getLong(0) != number) {
+            return 0;
+        }
+        long tag = header.getLong(Long.BYTES);
+        long hash = hash(number, tag);
+        int start = bodyStart(hash);
+        return Arrays.equals(value, HEADER_BYTES, value.length, noise, start, start + size(hash) - HEADER_BYTES)
+                ? tag
+                : 0;
+    }
+
+    private long hash(long number, long tag) {
+        return new SplittableRandom((number * GOLDEN_RATIO + tag) ^ workload.seed()).nextLong();
+    }
+
+    private int size(long hash) {
+        return workload.valueBytes().at((hash >>> 11) * 0x1.0p-53);
+    }
+
+    private static int bodyStart(long hash) {
+        return (int) hash & (BODY_STARTS - 1);
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tarn.bench;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.local.Poll;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One open-loop run of a workload's reads and writes. Requests fall due at random moments whatever the store does, and
+ * are timed from those moments.
+ */
+public final class Load {
+    public static final int WINDOW_SECONDS = 10;
+
+    private static final double WRITES_PER_THREAD = 50_000;
+
+    private final Workload workload;
+    private final Target target;
+    private final Corpus corpus;
+    private final AnswerChecker checker;
+    private final double maxReadsInFlight;
+    private final Window warmup = new Window();
+    private final List<Window> windows;
+    private final AtomicInteger readsInFlight = new AtomicInteger();
+    private final AtomicInteger writesInFlight = new AtomicInteger();
+    private final AtomicLong lastWriteTag = new AtomicLong();
+    private final List<Runnable> drivers;
+    private volatile long startNanos;
+
+    /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
+    public Load(Workload workload, Target target, Duration patience) {
+        this.workload = workload;
+        this.target = target;
+        corpus = new Corpus(workload);
+        checker = new AnswerChecker(corpus);
+        maxReadsInFlight = Math.max(1000, workload.readsPerSecond() * patience.toMillis() / 1000);
+        windows = Stream.generate(Window::new)
+                .limit(Math.ceilDiv(workload.seconds(), WINDOW_SECONDS))
+                .toList();
+        drivers = prepareDrivers();
+    }
+
+    /**
+     * Warms up, runs, and waits for the last answers.
+     *
+     * @param alongside each runs on a thread of its own, from the start of the warm-up
+     * @param progress gets each window as it ends, without the answers still to come
+     */
+    public List<WindowReport> run(List<Runnable> alongside, Consumer<WindowReport> progress) {
+        startNanos = System.nanoTime() + SECONDS.toNanos(workload.warmupSeconds());
+        List<Thread> threads = Stream.concat(drivers.stream(), alongside.stream())
+                .map(task -> Thread.ofPlatform().daemon().name("bench-driver").start(task))
+                .toList();
+        sleepUntil(startNanos);
+        for (int i = 0; i < windows.size(); i++) {
+            long serverBefore = target.serverCpuNanos();
+            long clientBefore = Cpu.nanosOf(ProcessHandle.current());
+            sleepUntil(nanosAt(i * WINDOW_SECONDS + secondsOf(i)));
+            windows.get(i).serverCpuNanos = target.serverCpuNanos() - serverBefore;
+            windows.get(i).clientCpuNanos = Cpu.nanosOf(ProcessHandle.current()) - clientBefore;
+            progress.accept(report(i));
+        }
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        if (!Poll.until(Duration.ofMinutes(3), () -> readsInFlight.get() + writesInFlight.get() == 0)) {
+            throw new IllegalStateException("Some requests were never answered");
+        }
+        // A wrong answer counts wherever it falls.
+        windows.getFirst().wrongReads.add(warmup.wrongReads.sum());
+        return IntStream.range(0, windows.size()).mapToObj(this::report).toList();
+    }
+
+    long nanosAt(int second) {
+        return startNanos + SECONDS.toNanos(second);
+    }
+
+    Window windowAt(long nanos) {
+        long index = Math.floorDiv(nanos - startNanos, SECONDS.toNanos(WINDOW_SECONDS));
+        return index < 0 ? warmup : windows.get((int) Math.min(index, windows.size() - 1));
+    }
+
+    AnswerChecker checker() {
+        return checker;
+    }
+
+    /** Calls the action at each due time of a Poisson process, until the run ends. */
+    void atRate(double perSecond, SplittableRandom random, LongConsumer action) {
+        long endNanos = nanosAt(workload.seconds());
+        long dueNanos = nanosAt(-workload.warmupSeconds());
+        while (perSecond > 0 && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
+            sleepUntil(dueNanos);
+            action.accept(dueNanos);
+        }
+    }
+
+    static void sleepUntil(long nanos) {
+        for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+            LockSupport.parkNanos(left);
+        }
+    }
+
+    private List<Runnable> prepareDrivers() {
+        // The rate is mixed in, so that the trials of a search don't repeat one another's requests.
+        SplittableRandom seeds = new SplittableRandom(workload.seed() + Double.hashCode(workload.readsPerSecond()));
+        int readers = target.readers().size();
+        int writers = (int) Math.ceil(workload.writesPerSecond() / WRITES_PER_THREAD);
+        List<SplittableRandom> randoms = seeds.splits(readers + writers)
+                .map(SplittableRandom.class::cast)
+                .toList();
+        return IntStream.range(0, readers + writers)
+                .parallel()
+                .mapToObj(i -> i < readers
+                        ? readDriver(target.readers().get(i), workload.readsPerSecond() / readers, randoms.get(i))
+                        : writeDriver(workload.writesPerSecond() / writers, randoms.get(i)))
+                .toList();
+    }
+
+    private Runnable readDriver(Target.Reader reader, double rate, SplittableRandom random) {
+        KeyPicker picker = picker(rate * workload.batchKeys().mean(), random);
+        AtomicLong sent = new AtomicLong();
+        return () -> atRate(rate, random, dueNanos -> {
+            if (workload.sessionReads() > 0 && sent.getAndIncrement() % workload.sessionReads() == 0) {
+                reader.startSession();
+            }
+            read(reader, picker, dueNanos);
+        });
+    }
+
+    private Runnable writeDriver(double rate, SplittableRandom random) {
+        KeyPicker picker = picker(rate, random);
+        return () -> atRate(rate, random, dueNanos -> write(picker.pick(), dueNanos));
+    }
+
+    private KeyPicker picker(double keysPerSecond, SplittableRandom random) {
+        return new KeyPicker(workload, random, 4 * keysPerSecond * (workload.warmupSeconds() + workload.seconds()));
+    }
+
+    private void read(Target.Reader reader, KeyPicker picker, long dueNanos) {
+        Window window = windowAt(dueNanos);
+        double behind = readsInFlight.get() + (System.nanoTime() - dueNanos) / 1e9 * workload.readsPerSecond();
+        if (behind > maxReadsInFlight) {
+            window.countUnanswered(window.failedReads);
+            return;
+        }
+        long[] numbers = picker.pickBatch();
+        List<byte[]> keys = new ArrayList<>(numbers.length);
+        Arrays.stream(numbers).forEach(number -> keys.add(Corpus.key(number)));
+        readsInFlight.incrementAndGet();
+        reader.read(keys).whenComplete((answer, failure) -> {
+            if (failure != null) {
+                window.countUnanswered(window.failedReads);
+            } else if (!checker.isRight(numbers, answer)) {
+                window.countUnanswered(window.wrongReads);
+            } else {
+                Window.recordSince(window.readMicros, dueNanos);
+                window.keys.add(numbers.length);
+                window.maxLagMs.accumulate(answer.lagMs());
+            }
+            readsInFlight.decrementAndGet();
+        });
+    }
+
+    private void write(long number, long dueNanos) {
+        Window window = windowAt(dueNanos);
+        writesInFlight.incrementAndGet();
+        target.write(Corpus.key(number), corpus.value(number, lastWriteTag.decrementAndGet()))
+                .whenComplete((saved, failure) -> {
+                    if (failure != null) {
+                        window.failedWrites.increment();
+                    } else {
+                        Window.recordSince(window.saveMicros, dueNanos);
+                    }
+                    writesInFlight.decrementAndGet();
+                });
+    }
+
+    private int secondsOf(int window) {
+        return Math.min(WINDOW_SECONDS, workload.seconds() - window * WINDOW_SECONDS);
+    }
+
+    private WindowReport report(int window) {
+        return windows.get(window).report(window * WINDOW_SECONDS, secondsOf(window));
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tarn.bench;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A store under load, already holding a {@link Corpus}. */
+public interface Target {
+    /** Each is driven by a thread of its own. */
+    List<? extends Reader> readers();
+
+    CompletableFuture<?> write(byte[] key, byte[] value);
+
+    /** The CPU time that the store's serving processes have used; 0 if they run elsewhere. */
+    long serverCpuNanos();
+
+    interface Reader {
+        CompletableFuture<Answer> read(List<byte[]> keys);
+
+        /** Later reads belong to a new session. */
+        default void startSession() {}
+    }
+
+    record Answer(List<byte @Nullable []> values, long version, long lagMs) {}
+}

@@ -1,0 +1,51 @@
+package dev.tarn.bench;
+
+import java.util.Locale;
+
+/**
+ * The figures of one window. Latency runs from when a request was due, and a failed or wrong read counts as a minute.
+ *
+ * @param serverNanosPerKey CPU time; 0 when the servers run on other machines
+ * @param clientNanosPerKey CPU time of the whole load generator, checks included
+ * @param readableP99Ms from a write's acknowledgement until every region has shown it
+ */
+public record WindowReport(
+        int fromSecond,
+        long reads,
+        long keysPerSecond,
+        double p50Ms,
+        double p99Ms,
+        double p999Ms,
+        long failedReads,
+        long wrongReads,
+        long maxLagMs,
+        long serverNanosPerKey,
+        long clientNanosPerKey,
+        long writesPerSecond,
+        long failedWrites,
+        double saveP99Ms,
+        double readableP99Ms,
+        double readableMaxMs) {
+
+    public static final String HEADING = "from s     keys/s  p50 ms  p99 ms p99.9 ms failed wrong lag ms"
+            + " server ns/key client ns/key writes/s save p99 readable p99";
+
+    public String line() {
+        return String.format(
+                Locale.ROOT,
+                "%6d %,10d %7.2f %7.2f %8.2f %6d %5d %6d %13d %13d %,8d %8.0f %12.0f",
+                fromSecond,
+                keysPerSecond,
+                p50Ms,
+                p99Ms,
+                p999Ms,
+                failedReads + failedWrites,
+                wrongReads,
+                maxLagMs,
+                serverNanosPerKey,
+                clientNanosPerKey,
+                writesPerSecond,
+                saveP99Ms,
+                readableP99Ms);
+    }
+}

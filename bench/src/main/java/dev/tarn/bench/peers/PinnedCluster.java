@@ -1,0 +1,81 @@
+package dev.tarn.bench.peers;
+
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.local.LocalNode;
+import dev.tarn.local.NodeOptions;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Three regions, of which the first has the servers that are measured, each alone on a core. The others have one. */
+final class PinnedCluster implements AutoCloseable {
+    static final String REGION = Layout.REGIONS.getFirst();
+
+    private static final String KEYS_READ = "tarn_read_keys_total";
+
+    private final LocalCluster cluster;
+    private final List<LocalNode> measured;
+
+    PinnedCluster(Path dir, Cores cores) {
+        cluster = LocalCluster.create(dir, Layout.onFreePorts(cores.servers().size()), PinnedCluster::withoutSpares);
+        cluster.tieToThisProcess();
+        measured = cluster.nodes(PinnedCluster::isMeasured);
+        cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.support()))));
+        for (int i = 0; i < measured.size(); i++) {
+            measured.get(i)
+                    .setOptions(
+                            NodeOptions.DEFAULT.pinnedTo("" + cores.servers().get(i)));
+        }
+    }
+
+    ClusterConfig start() {
+        cluster.up();
+        return cluster.config();
+    }
+
+    List<LocalNode> measured() {
+        return measured;
+    }
+
+    /** The log, and the measured region's controller. */
+    List<LocalNode> support() {
+        return cluster.nodes(node -> node.role() == Role.LOG
+                || (node.role() == Role.CONTROLLER && node.region().equals(REGION)));
+    }
+
+    /** Keys that the client took to another region, and so to cores that aren't counted. */
+    double keysReadElsewhere() {
+        return cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node)).stream()
+                .flatMap(node -> node.metrics().orElseThrow().lines())
+                .filter(line -> line.startsWith(KEYS_READ))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        cluster.kill(cluster.nodes());
+    }
+
+    private static boolean isMeasured(NodeConfig node) {
+        return node.role() == Role.SERVER && node.region().equals(REGION);
+    }
+
+    private static ClusterConfig withoutSpares(ClusterConfig full) {
+        Set<NodeConfig> firsts = full.regions().stream()
+                .flatMap(region -> Stream.of(Role.LOG, Role.CONTROLLER, Role.SERVER)
+                        .map(role -> full.nodes(role, region).getFirst()))
+                .collect(Collectors.toSet());
+        return new ClusterConfig(
+                full.id(),
+                full.nodes().stream()
+                        .filter(node -> firsts.contains(node) || isMeasured(node))
+                        .toList());
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tarn.bench.peers;
+
+import dev.tarn.bench.Load;
+import dev.tarn.bench.Target;
+import dev.tarn.bench.WindowReport;
+import dev.tarn.bench.Workload;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+
+/** Finds the highest rate at which a store holds p99 under 5 ms, with no failed read, for a whole window. */
+final class RateSearch {
+    private static final double P99_LIMIT_MS = 5;
+    private static final Duration PATIENCE = Duration.ofMillis(200);
+    private static final int WARMUP_SECONDS = 8;
+    private static final int TRIAL_SECONDS = 2;
+    private static final double GROWTH = 1.6;
+    private static final double PRECISION = 1.04;
+    private static final double STEP_DOWN = 0.95;
+    private static final int MAX_STEPS_DOWN = 12;
+    private static final double STRAY_SHARE = 0.001;
+
+    private final Workload workload;
+    private final Target target;
+    private final DoubleSupplier keysReadElsewhere;
+    private final Consumer<String> progress;
+    private boolean strayed;
+
+    /** @param keysReadElsewhere counts keys that cores other than the measured ones have served */
+    RateSearch(Workload workload, Target target, DoubleSupplier keysReadElsewhere, Consumer<String> progress) {
+        this.workload = workload;
+        this.target = target;
+        this.keysReadElsewhere = keysReadElsewhere;
+        this.progress = progress;
+    }
+
+    /** Starts from a rate, in reads a second, that any store should hold. */
+    WindowReport peak(double startRate) {
+        progress.accept(WindowReport.HEADING);
+        trial(startRate, WARMUP_SECONDS);
+        double good = startRate;
+        while (holdsOnce(good * GROWTH)) {
+            good *= GROWTH;
+        }
+        for (double bad = good * GROWTH; bad / good > PRECISION; ) {
+            double middle = Math.sqrt(good * bad);
+            if (holdsOnce(middle)) {
+                good = middle;
+            } else {
+                bad = middle;
+            }
+        }
+        // Short trials only steer the search. The result is a whole window that held.
+        for (int step = 0; step < MAX_STEPS_DOWN; step++, good *= STEP_DOWN) {
+            WindowReport window = trial(good, Load.WINDOW_SECONDS);
+            if (holds(window)) {
+                return window;
+            }
+        }
+        throw new TarnException(ErrorCode.UNAVAILABLE, "No rate held p99 under 5 ms. Is the machine busy?");
+    }
+
+    /** A second chance keeps one hiccup of the machine from ending the search early. */
+    private boolean holdsOnce(double rate) {
+        WindowReport first = trial(rate, TRIAL_SECONDS);
+        return holds(first) || (first.p50Ms() < P99_LIMIT_MS && holds(trial(rate, TRIAL_SECONDS)));
+    }
+
+    private WindowReport trial(double rate, int seconds) {
+        double elsewhereBefore = keysReadElsewhere.getAsDouble();
+        WindowReport window = new Load(workload.at(rate, seconds), target, PATIENCE)
+                .run(List.of(), unused -> {})
+                .getFirst();
+        strayed = keysReadElsewhere.getAsDouble() - elsewhereBefore > window.keysPerSecond() * seconds * STRAY_SHARE;
+        progress.accept(window.line() + (strayed ? "  (helped by another region)" : ""));
+        if (window.wrongReads() > 0) {
+            throw new TarnException(ErrorCode.CORRUPT, window.wrongReads() + " reads gave a wrong answer");
+        }
+        return window;
+    }
+
+    private boolean holds(WindowReport window) {
+        return window.p99Ms() < P99_LIMIT_MS && window.failedReads() + window.failedWrites() == 0 && !strayed;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tarn.cli;
+
+import dev.tarn.bench.Benchmark;
+import dev.tarn.bench.Workload;
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "bench",
+        description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
+        subcommands = PeersCommand.class)
+final class BenchCommand extends Subcommand {
+    @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "A file such as bench/workloads/100x1KB.toml.")
+    private @Nullable Path file;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Replace one of the file's settings.")
+    private List<String> overrides = new ArrayList<>();
+
+    @Option(names = "--servers", paramLabel = "N", description = "Servers a region on the throwaway cluster.")
+    private int servers = Layout.DEFAULT_SERVERS;
+
+    @Option(names = "--clients", paramLabel = "N", description = "Clients that read. Default: one for every 8 cores.")
+    private int clients = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
+
+    @Override
+    void run() throws IOException {
+        if (file == null || clients < 1) {
+            throw wrongUsage(file == null ? "Name a workload file, or peers" : "--clients must be at least 1");
+        }
+        Workload workload = Workload.read(file, overrides);
+        if (namedClusterFile().isPresent()) {
+            measure(workload, cluster(), region(), List.of());
+            return;
+        }
+        Layout layout = checkUsage(() -> Layout.onFreePorts(servers));
+        LocalCluster local = LocalCluster.create(Files.createTempDirectory("tarn-bench"), layout);
+        local.tieToThisProcess();
+        Runtime.getRuntime().addShutdownHook(new Thread(local::destroy));
+        local.up();
+        String region = Layout.REGIONS.getFirst();
+        List<LocalNode> readFrom =
+                local.nodes(node -> node.role() == Role.SERVER && node.region().equals(region));
+        measure(workload, local.config(), region, readFrom);
+    }
+
+    private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom) {
+        Benchmark.Report report = Benchmark.run(workload, cluster, region, clients, readFrom, this::note);
+        print(Output.of(report), report.summary());
+        if (report.wrongReads() > 0) {
+            markFailed();
+        }
+    }
+}

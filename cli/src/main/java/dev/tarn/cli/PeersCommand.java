@@ -1,0 +1,49 @@
+package dev.tarn.cli;
+
+import dev.tarn.bench.peers.Peers;
+import dev.tarn.bench.peers.Shape;
+import dev.tarn.bench.peers.ValkeyProgram;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "peers", description = "Compare Tarn with tuned Valkey, in keys a second per server core. Linux only.")
+final class PeersCommand extends Subcommand {
+    @Option(names = "--shape", paramLabel = "NAME", split = ",", description = "Default: all that fit the machine.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+    private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+    @Option(
+            names = "--valkey",
+            paramLabel = "FILE",
+            description = "valkey-server. Default: the one on the PATH, else conda-forge's, fetched by micromamba.")
+    private @Nullable Path valkey;
+
+    @Override
+    void run() throws IOException, InterruptedException {
+        List<Shape> shapes = names.isEmpty()
+                ? Shape.ALL
+                : checkUsage(() -> names.stream().map(Shape::named).toList());
+        Path server = valkey == null ? ValkeyProgram.find() : valkey.toAbsolutePath();
+        List<Peers.Result> results = new ArrayList<>();
+        for (Shape shape : shapes) {
+            if (Peers.fitsThisMachine(shape)) {
+                results.add(Peers.compare(shape, seed, server, this::note));
+            } else {
+                note("Skipping " + shape.name() + ": this machine has too few cores for it");
+            }
+        }
+        print(
+                Output.of(Map.of("seed", seed, "shapes", results)),
+                results.stream().map(Peers.Result::line).collect(Collectors.joining("\n", Peers.Result.HEADING, "")));
+    }
+}
