@@ -1,0 +1,71 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.testing.CommandResult;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UsageTest {
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --json                                           | Missing required subcommand
+            frobnicate --json                                | frobnicate
+            --json local                                     | Missing required subcommand
+            local up --servers 0 --json                      | 1 to 64 servers
+            local up --port 65500 --json                     | The first port must be
+            dataset create d --json                          | either --key COL[,COL] or --bytes
+            dataset --json create d --key id --bytes         | either --key COL[,COL] or --bytes
+            dataset create d --key id --partitions 0 --json  | --partitions must be from 1
+            dataset create d --key id --rewind soon --json   | is not a length of time
+            get d --json                                     | KEY
+            server --json                                    | NODE
+            """)
+    void wrongUsageExitsWithTwo(String line, String message) {
+        CommandResult result = run(line.split(" "));
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).contains(message);
+        assertThat(result.json().at("/error/message").asText()).contains(message);
+    }
+
+    @Test
+    void aFailureIsOneLineAndExitsWithOne() {
+        Path missing = dir.resolve("cluster.toml");
+        assertThat(run("status", "--cluster", missing.toString()))
+                .isEqualTo(new CommandResult(1, "", "tarn: There is no cluster file at " + missing + "\n"));
+    }
+
+    @Test
+    void everyCommandHasHelp() {
+        for (String command : Tarn.commandLine().getSubcommands().keySet()) {
+            CommandResult result = run(command, "--help");
+            assertThat(result.exitCode()).isZero();
+            assertThat(result.stdout()).contains("Usage: tarn " + command);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, PT0S", "250ms, PT0.25S", "15m, PT15M", "1d12h, PT36H", "1w, PT168H"})
+    void readsLengthsOfTime(String text, Duration expected) {
+        assertThat(new DurationConverter().convert(text)).isEqualTo(expected);
+    }
+
+    private static CommandResult run(String... args) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitCode = Tarn.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(args);
+        return new CommandResult(exitCode, out.toString(), err.toString());
+    }
+}
