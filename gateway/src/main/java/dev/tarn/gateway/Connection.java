@@ -29,6 +29,8 @@ abstract class Connection<R> {
     /** Each connection may hold this much outside the shared budget, so that large requests never starve small ones. */
     private static final int OWN_BYTES = 32 << 10;
 
+    private static final int MAX_WAITING = 1000;
+
     final SocketChannel channel;
     final Resources resources;
 
@@ -83,6 +85,9 @@ abstract class Connection<R> {
             waiting.add(request);
             waitingBytes += partialBytes;
             partialBytes = 0;
+            if (waiting.size() == MAX_WAITING) {
+                channel.config().setAutoRead(false);
+            }
         }
     }
 

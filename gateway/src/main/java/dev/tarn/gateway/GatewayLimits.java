@@ -16,6 +16,11 @@ record GatewayLimits(int connections, long bufferBytes, Duration stall, Duration
     static final GatewayLimits DEFAULT = new GatewayLimits(
             10_000, Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(30), Duration.ofMinutes(10));
 
+    /** JSON can be several times the size of the stored values. */
+    int replyBytes() {
+        return (int) Math.min(4L * Limits.REQUEST_BYTES, bufferBytes);
+    }
+
     long requestBytes() {
         return Math.min(Limits.REQUEST_BYTES, bufferBytes);
     }

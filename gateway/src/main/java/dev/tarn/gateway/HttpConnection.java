@@ -125,11 +125,12 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     }
 
     private HttpReply render(Json.Content content) {
-        byte[] body = Json.write(content);
         // A saved write must never be answered with a 4xx.
-        if (!call.equals("write")) {
-            checkRoom(body.length);
+        if (call.equals("write")) {
+            return HttpReply.ok(Json.write(content));
         }
+        byte[] body = Json.write(content, resources.limits.replyBytes());
+        checkRoom(body.length);
         return HttpReply.ok(body);
     }
 

@@ -46,7 +46,7 @@ final class RedisConnection extends Connection<RedisCommand> {
         long startNanos = System.nanoTime();
         String name = commands.getFirst().name();
         if (RedisRead.COMMANDS.contains(name)) {
-            return read(commands).thenApply(replies -> encodeReads(replies, startNanos));
+            return read(commands).thenApply(replies -> encode("read", replies, startNanos));
         }
         if (RedisData.WRITES.contains(name) && !inRefusedTransaction) {
             return write(commands).thenApply(replies -> encode("write", replies, startNanos));
@@ -160,22 +160,23 @@ final class RedisConnection extends Connection<RedisCommand> {
                         channel.eventLoop());
     }
 
-    private ByteBuf encodeReads(List<Object> replies, long startNanos) {
-        ByteBuf out = encode("read", replies, startNanos);
-        try {
-            checkRoom(out.readableBytes());
-            return out;
-        } catch (TarnException e) {
-            out.release();
-            return encode("read", Collections.nCopies(replies.size(), e), startNanos);
-        }
-    }
-
     private ByteBuf encode(String call, List<Object> replies, long startNanos) {
         ByteBuf out = channel.alloc().buffer();
+        Resp resp = new Resp(out, handshake.resp3(), resources.limits.replyBytes());
         for (Object reply : replies) {
-            resources.record("redis", call, startNanos, reply instanceof TarnException failure ? failure : null);
-            Resp.write(reply, handshake.resp3(), out);
+            Object sent = reply;
+            int start = out.writerIndex();
+            try {
+                resp.write(reply);
+                if (call.equals("read")) {
+                    checkRoom(out.readableBytes());
+                }
+            } catch (TarnException tooLarge) {
+                sent = tooLarge;
+                out.writerIndex(start);
+                resp.write(tooLarge);
+            }
+            resources.record("redis", call, startNanos, sent instanceof TarnException failure ? failure : null);
         }
         return out;
     }

@@ -5,6 +5,7 @@ import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
 import dev.tarn.gateway.RedisRead.Found;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -12,6 +13,7 @@ import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ValueReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -147,6 +149,11 @@ final class RedisData {
         }
 
         private void complete(ReadResult<byte[]> result) {
+            long bytes = Arrays.stream(slots)
+                    .mapToObj(result.values()::get)
+                    .mapToLong(value -> value == null ? 0 : value.length)
+                    .sum();
+            Limits.check("The size of the values in bytes", bytes, Limits.REQUEST_BYTES);
             ValueReader reader = GetDocument.reader(result, view instanceof View.Fields fields ? fields.names() : null);
             found.complete(index -> new Found(result, slots[index], reader, session));
         }

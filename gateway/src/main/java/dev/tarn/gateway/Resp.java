@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -18,31 +19,50 @@ final class Resp {
     /** A status or an error, with its first character. */
     record Line(String text) {}
 
-    private Resp() {}
+    private final ByteBuf out;
+    private final boolean resp3;
+    private final int maxBytes;
 
-    static void write(@Nullable Object reply, boolean resp3, ByteBuf out) {
+    Resp(ByteBuf out, boolean resp3, int maxBytes) {
+        this.out = out;
+        this.resp3 = resp3;
+        this.maxBytes = maxBytes;
+    }
+
+    void write(@Nullable Object reply) {
         switch (Objects.requireNonNullElse(reply, NULL)) {
-            case byte[] bytes ->
-                line("$" + bytes.length, out).writeBytes(bytes).writeByte('\r').writeByte('\n');
-            case String text -> write(text.getBytes(UTF_8), resp3, out);
-            case Line line -> line(line.text(), out);
-            case Float number when resp3 -> line("," + floatText(number), out);
-            case Float number -> write(floatText(number), false, out);
-            case Number integer -> line(":" + integer, out);
-            case TarnException failure -> line(errorText(failure), out);
+            case byte[] bytes -> bulk(bytes);
+            case String text -> bulk(text.getBytes(UTF_8));
+            case Line line -> line(line.text());
+            case Float number when resp3 -> line("," + floatText(number));
+            case Float number -> write(floatText(number));
+            case Number integer -> line(":" + integer);
+            case TarnException failure -> line(errorText(failure));
             case List<?> items -> {
-                line("*" + items.size(), out);
-                items.forEach(item -> write(item, resp3, out));
+                line("*" + items.size());
+                items.forEach(this::write);
             }
             case Map<?, ?> map -> {
-                line(resp3 ? "%" + map.size() : "*" + 2 * map.size(), out);
+                line(resp3 ? "%" + map.size() : "*" + 2 * map.size());
                 map.forEach((key, value) -> {
-                    write(key, resp3, out);
-                    write(value, resp3, out);
+                    write(key);
+                    write(value);
                 });
             }
-            default -> line(resp3 ? "_" : "$-1", out);
+            default -> line(resp3 ? "_" : "$-1");
         }
+    }
+
+    private void bulk(byte[] bytes) {
+        Limits.check("The reply's size in bytes so far", (long) out.readableBytes() + bytes.length, maxBytes);
+        line("$" + bytes.length);
+        out.writeBytes(bytes);
+        line("");
+    }
+
+    private void line(String text) {
+        out.writeCharSequence(text, UTF_8);
+        out.writeByte('\r').writeByte('\n');
     }
 
     private static String errorText(TarnException failure) {
@@ -53,10 +73,5 @@ final class Resp {
 
     private static String floatText(Float number) {
         return number.toString().replace("Infinity", "inf").replace("NaN", "nan");
-    }
-
-    private static ByteBuf line(String text, ByteBuf out) {
-        out.writeCharSequence(text, UTF_8);
-        return out.writeByte('\r').writeByte('\n');
     }
 }

@@ -76,7 +76,18 @@ public final class Json {
 
     /** As UTF-8. */
     public static byte[] write(Content content) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        return write(content, Integer.MAX_VALUE);
+    }
+
+    /** Stops with TOO_LARGE as soon as the text passes the limit. */
+    public static byte[] write(Content content, long maxBytes) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                Limits.check("The JSON's size in bytes so far", (long) count + length, maxBytes);
+                super.write(bytes, offset, length);
+            }
+        };
         try (JsonGenerator json = MAPPER.createGenerator(out)) {
             content.writeTo(json);
         } catch (IOException e) {

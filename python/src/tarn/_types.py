@@ -1,0 +1,68 @@
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import date, time
+from decimal import Decimal
+from typing import Any, Generic, Literal, TypeAlias, TypeVar
+from uuid import UUID
+
+V = TypeVar("V")
+
+KeyPart: TypeAlias = str | int | bytes | date | time | Decimal | UUID
+Key: TypeAlias = KeyPart | Sequence[KeyPart]
+Record: TypeAlias = dict[str, Any]
+Metric: TypeAlias = Literal["dot", "cosine"]
+
+
+@dataclass(frozen=True)
+class Value(Generic[V]):
+    """One key's value, or None if it is absent. Version and lag are as in Batch."""
+
+    value: V | None
+    version: int
+    lag_ms: int
+
+
+@dataclass(frozen=True)
+class Batch(Generic[V]):
+    """Values in the order of the keys, all from one version. No saved change older than lag_ms is missing."""
+
+    values: list[V | None]
+    version: int
+    lag_ms: int
+
+
+@dataclass(frozen=True)
+class Ranked:
+    key: Key
+    score: float
+
+
+@dataclass(frozen=True)
+class Ranking:
+    """The highest scores, best first. Version and lag are as in Batch."""
+
+    top: list[Ranked]
+    version: int
+    lag_ms: int
+
+
+@dataclass(frozen=True)
+class Put:
+    key: Key
+    value: Mapping[str, Any] | bytes
+
+
+@dataclass(frozen=True)
+class Set:
+    """Replaces these fields, and keeps the others."""
+
+    key: Key
+    fields: Mapping[str, Any]
+
+
+@dataclass(frozen=True)
+class Delete:
+    key: Key
+
+
+Write: TypeAlias = Put | Set | Delete

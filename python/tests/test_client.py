@@ -1,0 +1,135 @@
+"""What the client sends and when it sends again, against a mock. The Java build runs it against a real cluster."""
+
+import asyncio
+import inspect
+import json
+from datetime import datetime, timezone
+from decimal import Decimal
+from typing import Any
+
+import httpx
+import pytest
+
+import tarn
+
+URLS = ["http://east.invalid", "http://west.invalid"]
+
+
+class Gateway:
+    """Gives its outcomes in turn, and keeps the requests."""
+
+    def __init__(self, *outcomes: httpx.Response | Exception) -> None:
+        self.outcomes = list(outcomes)
+        self.hosts: list[str] = []
+        self.bodies: list[Any] = []
+
+    def __call__(self, request: httpx.Request) -> httpx.Response:
+        self.hosts.append(request.url.host.removesuffix(".invalid"))
+        self.bodies.append(json.loads(request.content))
+        outcome = self.outcomes.pop(0)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    def client(self) -> tarn.Client:
+        return tarn.Client(URLS, http=httpx.Client(transport=httpx.MockTransport(self)))
+
+
+def ok(session: str = "s", **members: Any) -> httpx.Response:
+    return httpx.Response(200, json={"version": 2, "lag_ms": 40, "session": session, **members})
+
+
+def error(status: int, code: str) -> httpx.Response:
+    return httpx.Response(status, json={"error": {"code": code, "message": "why"}})
+
+
+def test_get_many_keeps_order_version_and_lag() -> None:
+    gateway = Gateway(ok(values=[{"n": 1}, None]))
+    batch = gateway.client().records("d").get_many([2**63 - 1, ("a", 1)], fields=["n"])
+    assert batch == tarn.Batch([{"n": 1}, None], 2, 40)
+    assert gateway.bodies == [{"keys": [2**63 - 1, ["a", 1]], "fields": ["n"]}]
+
+
+def test_values_that_json_lacks_are_sent_exactly() -> None:
+    gateway = Gateway(ok())
+    at = datetime(2024, 1, 2, 3, 4, 5, 6, timezone.utc)
+    gateway.client().records("d").put(1, {"price": Decimal("0.10"), "at": at, "blob": b"\xff"})
+    value = {"price": "0.10", "at": "2024-01-02T03:04:05.000006+00:00", "blob": "/w=="}
+    assert gateway.bodies == [{"writes": [{"key": 1, "value": value}]}]
+
+
+def test_raw_datasets_carry_any_bytes() -> None:
+    gateway = Gateway(ok(values=["/w==", ""]))
+    assert gateway.client().raw("d").get_many([b"\x00", "k"]).values == [b"\xff", b""]
+    assert gateway.bodies == [{"keys": [{"base64": "AA=="}, "k"]}]
+
+
+def test_top_returns_the_callers_keys() -> None:
+    gateway = Gateway(ok(top=[{"key": ["b", 2], "index": 1, "score": 0.5}]))
+    assert gateway.client().records("d").top(1, [("a", 1), ("b", 2)], "v", [1.0]).top == [tarn.Ranked(("b", 2), 0.5)]
+
+
+def test_a_session_survives_a_failure_and_a_change_of_gateway() -> None:
+    ahead = error(503, "SESSION_AHEAD")
+    gateway = Gateway(ok("one"), ahead, ahead, httpx.ReadTimeout(""), ok("two", values=[None]), ok("three"))
+    session = gateway.client().records("d").session()
+    session.delete(1)
+    with pytest.raises(tarn.TarnError, match="SESSION_AHEAD"):
+        session.get(1)
+    session.get(1)
+    session.delete(1)
+    assert [body.get("session") for body in gateway.bodies] == [None, "one", "one", "one", "one", "two"]
+    assert gateway.hosts == ["east", "east", "west", "east", "west", "west"]
+    assert session.token == "three"
+
+
+@pytest.mark.parametrize(
+    "outcome", [httpx.ReadTimeout(""), error(504, "OUTCOME_UNKNOWN"), httpx.Response(502, text="<html>")]
+)
+def test_a_write_that_may_be_saved_is_never_sent_again(outcome: httpx.Response | Exception) -> None:
+    gateway = Gateway(outcome)
+    with pytest.raises(tarn.OutcomeUnknownError):
+        gateway.client().records("d").delete(1)
+    assert gateway.hosts == ["east"]
+
+
+@pytest.mark.parametrize("outcome", [httpx.ConnectError(""), error(429, "OVERLOADED")])
+def test_a_write_that_was_not_taken_moves_on(outcome: httpx.Response | Exception) -> None:
+    gateway = Gateway(outcome, ok())
+    gateway.client().records("d").delete(1)
+    assert gateway.hosts == ["east", "west"]
+
+
+def test_a_refusal_is_final() -> None:
+    with pytest.raises(tarn.TarnError, match="INVALID: why") as raised:
+        Gateway(error(400, "INVALID")).client().records("d").set(1, {"n": "x"})
+    assert not isinstance(raised.value, tarn.OutcomeUnknownError)
+
+
+def test_one_string_is_not_taken_for_many_keys() -> None:
+    with pytest.raises(TypeError):
+        Gateway().client().records("d").get_many("17")
+
+
+def test_concurrent_calls_in_a_session_each_carry_the_last_token() -> None:
+    gateway = Gateway(*(ok(str(n), values=[None]) for n in range(3)))
+
+    async def slowly(request: httpx.Request) -> httpx.Response:
+        await asyncio.sleep(0)
+        return gateway(request)
+
+    async def read() -> None:
+        async with tarn.AsyncClient(URLS, http=httpx.AsyncClient(transport=httpx.MockTransport(slowly))) as client:
+            session = client.records("d").session("start")
+            await asyncio.gather(*(session.get(n) for n in range(3)))
+
+    asyncio.run(read())
+    assert [body["session"] for body in gateway.bodies] == ["start", "0", "1"]
+
+
+def test_sync_and_async_take_the_same_arguments() -> None:
+    def methods(dataset: type) -> dict[str, Any]:
+        found = inspect.getmembers(dataset, inspect.isfunction)
+        return {name: inspect.signature(method).parameters for name, method in found if name[0] != "_"}
+
+    assert methods(tarn.Dataset) == methods(tarn.AsyncDataset)
