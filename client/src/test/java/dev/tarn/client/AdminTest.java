@@ -1,0 +1,76 @@
+package dev.tarn.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.VerifyReport.Finding;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Quota;
+import dev.tarn.proto.Region;
+import dev.tarn.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class AdminTest {
+    private static final Quota QUOTA = Quota.newBuilder().setKeysPerSecond(5).build();
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final ManualLoop loop = cluster.loop;
+    private final Admin admin = cluster.connect().admin();
+
+    @Test
+    void triesEachControllerAndReturnsOnceItsOwnStateHasTheChange() {
+        cluster.node("east-controller").silent = true;
+        cluster.node("central-controller").failure = ErrorCode.OUTCOME_UNKNOWN;
+        loop.await(admin.setQuota("d", QUOTA));
+        assertThat(admin.state().getDatasetsOrThrow("d").getQuota()).isEqualTo(QUOTA);
+    }
+
+    @Test
+    void aRejectionIsFinalAndSilenceIsUnknown() {
+        cluster.assertFails(
+                admin.createDataset(
+                        DatasetSpec.newBuilder().setName("d").setPartitions(1).build(), null),
+                ErrorCode.CONFLICT);
+        assertThat(cluster.commands).hasSize(1);
+        cluster.nodes("controller").forEach(node -> node.silent = true);
+        cluster.assertFails(admin.deleteDataset("d"), ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void waitsOnlyForHealthyRegionsToServe() {
+        cluster.change(state -> state.putRegions(
+                "west",
+                state.getRegionsOrThrow("west").toBuilder().clearProgress().build()));
+        cluster.activate(2);
+        CompletableFuture<?> served = admin.awaitServed("d", 2, Duration.ofMinutes(1));
+        loop.run(5000);
+        assertThat(served).isNotDone();
+        cluster.change(state -> state.putRegions("west", Region.getDefaultInstance()));
+        loop.await(served);
+    }
+
+    @Test
+    void statusNamesTheFirstLiveReplicaAsLeader() {
+        cluster.change(state -> state.putServers(
+                "west-0",
+                state.getServersOrThrow("west-0").toBuilder().setUp(false).build()));
+        assertThat(loop.await(admin.status("d")).partitions().get(0).regions().get("west"))
+                .isEqualTo(new DatasetStatus.Replicas("west-1", List.of("west-0", "west-1", "west-2")));
+    }
+
+    @Test
+    void verifyGetsAheadOfWritesSkipsTheDeadAndNamesWhoDiffers() {
+        cluster.writeRate = 300;
+        cluster.node("central-1").silent = true;
+        VerifyReport clean = loop.await(admin.verify("d"));
+        assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of()));
+
+        cluster.node("west-3").digest++;
+        cluster.node("west-2").failure = ErrorCode.INTERNAL;
+        VerifyReport report = loop.await(admin.verify("d"));
+        assertThat(report.differing()).hasSize(6).extracting(Finding::server).containsOnly("west-3");
+        assertThat(report.unchecked()).hasSize(6).extracting(Finding::server).containsOnly("west-2");
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tarn.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.get.GetRequest;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A server or controller whose behaviour a test sets. By default a key's value is "KEY@VERSION". */
+final class FakeNode {
+    final String name;
+    final String region;
+
+    long delayMs;
+    boolean silent;
+
+    @Nullable
+    ErrorCode failure;
+
+    boolean serving = true;
+    long knownVersion = 1;
+    long oldestVersion = 0;
+    long newestHeldVersion = Long.MAX_VALUE;
+    /** Every key was last written just below it. */
+    long position;
+
+    long lagMs = 100;
+    long digest = 7;
+    int gets;
+    BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
+
+    FakeNode(String name, String region) {
+        this.name = name;
+        this.region = region;
+    }
+
+    GetReply answer(GetRequest request) {
+        if (request.datasetId() == 0) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
+        }
+        int count = request.keys().length;
+        GetReply reply = new GetReply(knownVersion, lagMs, new Outcome[count], new byte[count][], new long[count]);
+        for (int i = 0; i < count; i++) {
+            if (!serving) {
+                reply.outcomes()[i] = Outcome.NOT_SERVING;
+            } else if (request.version() < oldestVersion
+                    || request.version() > Math.min(knownVersion, newestHeldVersion)) {
+                reply.outcomes()[i] = Outcome.NO_VERSION;
+            } else if (request.minPositions()[i] > position) {
+                reply.outcomes()[i] = Outcome.BEHIND;
+            } else {
+                reply.values()[i] = values.apply(new String(request.keys()[i], UTF_8), request.version());
+                reply.outcomes()[i] = reply.values()[i] == null ? Outcome.ABSENT : Outcome.FOUND;
+                reply.positions()[i] = position;
+            }
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,314 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All times here are simulated. */
+class ReadTest {
+    private static final List<byte[]> KEYS = keys(50);
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final ManualLoop loop = cluster.loop;
+    private final TarnClient client = cluster.connect();
+    private final Session session = new Session();
+
+    private CompletableFuture<ReadResult<byte[]>> start() {
+        return client.raw("d").getAllAsync(KEYS, ReadOptions.in(session));
+    }
+
+    /** Checks that each value is its key's, at the result's version. */
+    private ReadResult<byte[]> read() {
+        ReadResult<byte[]> result = loop.await(start());
+        assertThat(result.values().stream().map(value -> new String(value, UTF_8)))
+                .containsExactlyElementsOf(IntStream.range(0, KEYS.size())
+                        .mapToObj(i -> "k" + i + "@" + result.version())
+                        .toList());
+        return result;
+    }
+
+    /** Sorted. */
+    private List<Long> latencies(int reads) {
+        List<Long> latencies = new ArrayList<>();
+        for (int i = 0; i < reads; i++) {
+            long startMs = loop.nowMs();
+            read();
+            latencies.add(loop.nowMs() - startMs);
+        }
+        return latencies.stream().sorted().toList();
+    }
+
+    private void set(String nodes, Consumer<FakeNode> change) {
+        cluster.nodes(nodes).forEach(change);
+    }
+
+    @Test
+    void coversABatchWithFewLocalServersThatTakeTurns() {
+        latencies(400);
+        assertThat(cluster.gets("east")).isEqualTo(cluster.gets("")).isEqualTo(800);
+        for (int i = 0; i < 4; i++) {
+            assertThat(cluster.gets("east-" + i)).isBetween(100, 300);
+        }
+    }
+
+    @Test
+    void tellsAbsentFromEmpty() {
+        set("", node -> node.values = (key, version) -> key.equals("k0") ? null : new byte[0]);
+        assertThat(loop.await(start()).values().subList(0, 2)).containsExactly(null, new byte[0]);
+        assertThat(loop.await(client.raw("d").getAllAsync(List.of(), ReadOptions.DEFAULT))
+                        .values())
+                .isEmpty();
+    }
+
+    @Test
+    void lagIsTheWorstPartsPlusTheTimeInFlight() {
+        set("east", node -> {
+            node.lagMs = 700;
+            node.delayMs = 3;
+        });
+        assertThat(read().lagMs()).isBetween(704L, 706L);
+    }
+
+    @Test
+    void aPausedLimpingOrDeadServerCostsFewReadsAndIsTakenBack() {
+        List<Consumer<FakeNode>> faults = List.of(
+                node -> node.silent = true,
+                node -> node.delayMs = 30,
+                node -> node.failure = ErrorCode.UNAVAILABLE,
+                node -> node.serving = false);
+        FakeNode victim = cluster.node("east-1");
+        for (Consumer<FakeNode> fault : faults) {
+            fault.accept(victim);
+            List<Long> latencies = latencies(2000);
+            assertThat(latencies.get(1995)).isEqualTo(1);
+            assertThat(latencies.get(1999)).isLessThan(10);
+            victim.silent = false;
+            victim.delayMs = 0;
+            victim.failure = null;
+            victim.serving = true;
+            // Until the calls that it dropped time out, they count as its load.
+            loop.run(ReadOptions.DEFAULT.timeout().toMillis());
+            victim.gets = 0;
+            latencies(100);
+            assertThat(victim.gets).isPositive();
+        }
+        assertThat(cluster.gets("east")).isEqualTo(cluster.gets(""));
+    }
+
+    @Test
+    void hedgesStayWithinTheBudgetAndFailoverOutlivesIt() {
+        set("", node -> node.delayMs = 40);
+        List<CompletableFuture<?>> reads = IntStream.range(0, 1000)
+                .<CompletableFuture<?>>mapToObj(i -> start())
+                .toList();
+        reads.forEach(loop::await);
+        assertThat(cluster.gets("")).isBetween(2001, 2000 + 2 * 300);
+
+        set("east", node -> node.silent = true);
+        reads = IntStream.range(0, 1000)
+                .<CompletableFuture<?>>mapToObj(i -> start())
+                .toList();
+        reads.forEach(loop::await);
+    }
+
+    @Test
+    void readsWithARegionDownAndOneServerInEachOther() {
+        set("east", node -> node.failure = ErrorCode.UNAVAILABLE);
+        set("central-0", node -> node.silent = true);
+        set("west-2", node -> node.failure = ErrorCode.UNAVAILABLE);
+        assertThat(latencies(100).get(95)).isEqualTo(FakeCluster.REMOTE_MS);
+    }
+
+    @Test
+    void followsDrainsAndStillReadsADrainedRegionWhenCutOff() {
+        loop.await(client.admin().setServerDrained("east-0", true));
+        latencies(50);
+        assertThat(cluster.gets("east-0")).isZero();
+
+        loop.await(client.admin().setRegionDrained("east", true));
+        int local = cluster.gets("east");
+        latencies(50);
+        assertThat(cluster.gets("east")).isEqualTo(local);
+
+        set("central", node -> node.silent = true);
+        set("west", node -> node.silent = true);
+        assertThat(latencies(50).get(49)).isLessThan(1000);
+        loop.run(2000);
+        assertThat(latencies(50).get(45)).isEqualTo(1);
+    }
+
+    @Test
+    void prefersReplicasThatDontLag() {
+        cluster.node("east-2").lagMs = 60_000;
+        latencies(500);
+        assertThat(cluster.gets("east-2")).isEqualTo(1);
+    }
+
+    @Test
+    void theWholeRequestMovesToAVersionThatOnePartShows() {
+        set("east-0", node -> node.knownVersion = 2);
+        set("east-1", node -> node.knownVersion = 2);
+        set("east-2", node -> node.knownVersion = 2);
+        assertThat(read().version()).isEqualTo(2);
+    }
+
+    @Test
+    void fallsBackOnlyToAVersionThatTheSessionAllowsAndCountsItInTheLag() {
+        read();
+        cluster.activate(2);
+        set("", node -> {
+            node.knownVersion = 2;
+            node.newestHeldVersion = 1;
+        });
+        loop.run(30_000);
+        ReadResult<byte[]> old = read();
+        assertThat(old.version()).isEqualTo(1);
+        assertThat(old.lagMs()).isBetween(30_000L, 32_000L);
+
+        set("west", node -> node.newestHeldVersion = 2);
+        assertThat(read().version()).isEqualTo(2);
+        set("west", node -> node.failure = ErrorCode.UNAVAILABLE);
+        cluster.assertFails(start(), ErrorCode.SESSION_AHEAD);
+    }
+
+    @Test
+    void aSessionFromALostRegionWaitsForTheLogToFailOver() {
+        set("east", node -> node.position = 9);
+        read();
+        String token = session.token();
+        set("east", node -> node.silent = true);
+        cluster.assertFails(start(), ErrorCode.SESSION_AHEAD);
+        assertThat(session.token()).isEqualTo(token);
+
+        loop.schedule(8000, () -> set("west", node -> node.position = 9));
+        assertThat(latencies(1).get(0)).isBetween(8000L, 9000L);
+    }
+
+    @Test
+    void refusesAnotherDatasetsSessionAndBoundsTheWaitOfAForgedOne() {
+        for (SessionToken token : List.of(
+                new SessionToken(2, 1, new long[0]), new SessionToken(1, 1, new long[] {0, 0, 0, 0, 0, 0, 0, 0, 1}))) {
+            cluster.assertFails(
+                    client.raw("d").getAllAsync(KEYS, ReadOptions.in(Session.fromToken(token.encode()))),
+                    ErrorCode.INVALID);
+        }
+        long max = Long.MAX_VALUE;
+        for (SessionToken token :
+                List.of(new SessionToken(1, max, new long[0]), new SessionToken(1, 1, new long[] {max, max}))) {
+            long startMs = loop.nowMs();
+            ReadOptions options =
+                    ReadOptions.in(Session.fromToken(token.encode())).withTimeout(Duration.ofSeconds(1));
+            cluster.assertFails(client.raw("d").getAllAsync(KEYS, options), ErrorCode.SESSION_AHEAD);
+            assertThat(loop.nowMs() - startMs).isEqualTo(1000);
+        }
+    }
+
+    @Test
+    void overloadIsNeitherMultipliedNorExported() {
+        set("east", node -> node.failure = ErrorCode.OVERLOADED);
+        for (int i = 0; i < 1000; i++) {
+            cluster.assertFails(start(), ErrorCode.OVERLOADED);
+        }
+        assertThat(cluster.gets("east")).isEqualTo(cluster.gets("")).isLessThan(2500);
+    }
+
+    @Test
+    void aBriefOverloadIsRiddenOut() {
+        set("east", node -> node.failure = ErrorCode.OVERLOADED);
+        loop.schedule(30, () -> set("east", node -> node.failure = null));
+        read();
+    }
+
+    @Test
+    void findsADatasetThatWasJustCreatedOrReplaced() {
+        cluster.assertFails(client.raw("new").getAllAsync(KEYS, ReadOptions.DEFAULT), ErrorCode.NOT_FOUND);
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("new"));
+        assertThat(loop.await(client.raw("new").getAllAsync(KEYS, ReadOptions.DEFAULT))
+                        .dataset()
+                        .getId())
+                .isEqualTo(2);
+
+        cluster.putDataset(3, DatasetSpec.newBuilder().setName("d"));
+        assertThat(read().dataset().getId()).isEqualTo(3);
+        cluster.change(state -> state.removeDatasets("d"));
+        cluster.assertFails(start(), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void startsWithAllControllersAndSomeServersDown() {
+        set("controller", node -> node.silent = true);
+        set("east", node -> node.failure = ErrorCode.UNAVAILABLE);
+        assertThat(loop.await(cluster.connect().raw("d").getAllAsync(KEYS, ReadOptions.DEFAULT))
+                        .version())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void refusesTooMuch() {
+        RawDataset dataset = client.raw("d");
+        cluster.assertFails(
+                dataset.getAllAsync(keys(Limits.KEYS_PER_REQUEST + 1), ReadOptions.DEFAULT), ErrorCode.TOO_LARGE);
+        cluster.assertFails(dataset.getAsync(new byte[Limits.KEY_BYTES + 1], ReadOptions.DEFAULT), ErrorCode.TOO_LARGE);
+        byte[] large = new byte[2 << 20];
+        set("", node -> node.values = (key, version) -> large);
+        cluster.assertFails(start(), ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void silenceEndsInATimeoutAndClosingEndsItSooner() {
+        set("", node -> node.silent = true);
+        cluster.assertFails(start(), ErrorCode.UNAVAILABLE);
+        CompletableFuture<?> waiting = start();
+        loop.run(100);
+        CompletableFuture<?> fresh = start();
+        client.close();
+        assertThat(List.of(waiting, fresh, start())).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    /** Whatever the others do, the replicas in west can serve the session. */
+    @Test
+    void randomFaultsNeverMixVersionsFailAReadOrMoveASessionBack() {
+        Random random = new Random(42);
+        List<FakeNode> faulty = new ArrayList<>(cluster.nodes("east"));
+        faulty.addAll(cluster.nodes("central"));
+        long[] latest = {1};
+        loop.repeat(7, () -> {
+            if (random.nextInt(100) == 0) {
+                cluster.activate(++latest[0]);
+                cluster.changeDataset(
+                        "d", dataset -> dataset.getVersionsCount() > 2 ? dataset.removeVersions(0) : dataset);
+            }
+            set("west", node -> {
+                node.knownVersion = latest[0];
+                node.position = loop.nowMs();
+            });
+            FakeNode node = faulty.get(random.nextInt(faulty.size()));
+            node.silent = random.nextInt(5) == 0;
+            node.failure = random.nextInt(5) == 0 ? ErrorCode.UNAVAILABLE : null;
+            node.serving = random.nextInt(10) > 0;
+            node.delayMs = random.nextInt(4) == 0 ? random.nextInt(100) : 0;
+            node.knownVersion = Math.max(1, latest[0] - random.nextInt(2));
+            node.oldestVersion = node.knownVersion - 1;
+            node.position = loop.nowMs();
+        });
+        long version = 0;
+        for (int i = 0; i < 2000; i++) {
+            long next = read().version();
+            assertThat(next).isGreaterThanOrEqualTo(version);
+            version = next;
+        }
+        assertThat(version).isGreaterThan(10);
+    }
+}
