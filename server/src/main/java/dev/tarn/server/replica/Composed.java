@@ -54,7 +54,8 @@ public final class Composed {
         }
         parts.setWholeOffset(entry.offset());
         return switch (entry.kind()) {
-            case PUT -> new Composed(parts.setPut(ByteString.copyFrom(entry.value())).build());
+            case PUT ->
+                new Composed(parts.setPut(ByteString.copyFrom(entry.value())).build());
             case DELETE -> new Composed(parts.setDelete(true).build());
             case COMPOSED -> parse(entry.value(), 0, entry.value().length);
         };
@@ -103,7 +104,8 @@ public final class Composed {
             // Only a replica that has come this far is sure to have seen the clock pass.
             return new Resolved(null, Math.max(stream.position(), lastOffset() + 1));
         }
-        byte[] whole = needsBase(cut) ? baseValue : parts.hasPut() ? parts.getPut().toByteArray() : null;
+        byte[] whole =
+                needsBase(cut) ? baseValue : parts.hasPut() ? parts.getPut().toByteArray() : null;
         List<FieldUpdates> updates = parts.getUpdatesList().stream()
                 .filter(update -> update.getOffset() >= cut)
                 .map(OffsetUpdates::getUpdates)

@@ -26,8 +26,8 @@ public final class DatasetView {
         held.forEach(replica -> replicas[replica.id().partition()] = replica);
         Map<Long, Freshness> before = previous == null ? Map.of() : previous.knownCurrent;
         dataset.getVersionsList()
-                .forEach(version ->
-                        knownCurrent.put(version.getNumber(), before.getOrDefault(version.getNumber(), new Freshness())));
+                .forEach(version -> knownCurrent.put(
+                        version.getNumber(), before.getOrDefault(version.getNumber(), new Freshness())));
     }
 
     public Dataset dataset() {

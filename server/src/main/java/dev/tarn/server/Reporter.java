@@ -1,0 +1,53 @@
+package dev.tarn.server;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.server.work.Activity;
+import java.util.function.Supplier;
+
+/** Tells the region's active controller how the server stands: regularly, and soon after each change. */
+final class Reporter {
+    /** Lets a burst of changes share one report. */
+    private static final long GATHER_MS = 10;
+
+    private static final long TIMEOUT_MS = 2_000;
+
+    private final Activity activity;
+    private final Transport transport;
+    private final Supplier<String> controller;
+    private final Supplier<ServerReport> report;
+    private boolean due;
+
+    /** {@code controller} gives an address, or an empty string while none is known. */
+    Reporter(Activity activity, Transport transport, Supplier<String> controller, Supplier<ServerReport> report) {
+        this.activity = activity;
+        this.transport = transport;
+        this.controller = controller;
+        this.report = report;
+    }
+
+    void start() {
+        activity.repeat(States.REPORT_MS, this::send);
+    }
+
+    void sendSoon() {
+        if (!due) {
+            due = true;
+            activity.after(GATHER_MS, () -> {
+                due = false;
+                send();
+            });
+        }
+    }
+
+    /** A report that is lost needs no retry, since the next one says it all again. */
+    private void send() {
+        Call call = Call.newBuilder().setReport(report.get()).build();
+        String address = controller.get();
+        if (!address.isEmpty()) {
+            transport.call(address, call, TIMEOUT_MS);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package dev.tarn.server;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.server.feed.FeedServer;
+import dev.tarn.server.feed.Host;
+import dev.tarn.server.feed.Replicas;
+import dev.tarn.server.feed.ServerDisk;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.Gauge;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server without its threads, sockets and read path: it follows the control state, keeps its replicas fed, feeds
+ * others, and reports. What it holds appears in the catalog. Its state lives on the loop; any thread may call.
+ */
+public final class ServerCore implements CallHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
+    private static final long FOLLOW_MS = 100;
+    private static final long MEASURE_MS = 500;
+
+    /** Time in the server alone, which leaves the network and the client their share of 5 ms. */
+    private static final long SLOW_READ_MICROS = 2_000;
+
+    private final NodeConfig node;
+    private final Resources resources;
+    private final ServerDisk disk;
+    private final LongSupplier readP99Micros;
+    private final Activity activity;
+    private final StateFollower control;
+    private final Reporter reporter;
+    private final Budget inbound;
+    private final Budget outbound;
+    private final Replicas replicas;
+    private final FeedServer feeds;
+    private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
+    private volatile long freeDiskBytes;
+    private volatile boolean ready;
+    private long lastReadP99Micros;
+    private boolean stateUnsaved;
+    private boolean usingDisk;
+
+    private ServerCore(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Resources resources,
+            ServerDisk disk,
+            Catalog catalog,
+            LongSupplier readP99Micros) {
+        this.node = node;
+        this.resources = resources;
+        this.disk = disk;
+        this.readP99Micros = readP99Micros;
+        freeDiskBytes = disk.freeBytes();
+        activity = new Activity(resources.loop());
+        List<String> sources = stateSources(cluster, node);
+        control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
+        reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report);
+        inbound = new Budget(resources.loop(), resources.unlimitedBudgets());
+        outbound = new Budget(resources.loop(), resources.unlimitedBudgets());
+        replicas = new Replicas(new Host(node, resources, control::state, catalog, disk, inbound, reporter::sendSoon));
+        feeds = new FeedServer(resources, replicas, outbound);
+    }
+
+    /**
+     * Takes the node's directory, and starts.
+     *
+     * @param readP99Micros of recent reads, or 0 if there were none; copies yield to it
+     */
+    public static ServerCore start(
+            ClusterConfig cluster, NodeConfig node, Resources resources, Catalog catalog, LongSupplier readP99Micros) {
+        ServerDisk disk = ServerDisk.open(Path.of(node.dir()), cluster.id(), node.name());
+        try {
+            ServerCore server = new ServerCore(cluster, node, resources, disk, catalog, readP99Micros);
+            resources.loop().execute(server::run);
+            return server;
+        } catch (RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    /** Controllers before servers, and of each, this region's first. */
+    private static List<String> stateSources(ClusterConfig cluster, NodeConfig self) {
+        return Stream.of(Role.CONTROLLER, Role.SERVER)
+                .flatMap(role -> cluster.nodes(role).stream()
+                        .sorted(Comparator.comparing(other -> !other.region().equals(self.region()))))
+                .filter(other -> !other.equals(self))
+                .map(NodeConfig::address)
+                .toList();
+    }
+
+    private void run() {
+        registerGauges();
+        control.addListener(state -> {
+            stateUnsaved = true;
+            followControl();
+            reporter.sendSoon();
+            useDisk();
+        });
+        control.start();
+        activity.repeat(FOLLOW_MS, this::followControl);
+        activity.repeat(MEASURE_MS, this::measure);
+        reporter.start();
+    }
+
+    private void followControl() {
+        replicas.follow(control.freshness());
+        ready = control.state().containsServers(node.name()) && replicas.allServing();
+    }
+
+    private void measure() {
+        lastReadP99Micros = readP99Micros.getAsLong();
+        Budget.Load load = lastReadP99Micros > SLOW_READ_MICROS || replicas.lagging()
+                ? Budget.Load.SUFFERING
+                : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
+        inbound.adjust(load);
+        outbound.adjust(load);
+        useDisk();
+    }
+
+    /** Measures the free space, and saves the state, so that the server can start while no controller answers. */
+    private void useDisk() {
+        if (usingDisk) {
+            return;
+        }
+        usingDisk = true;
+        boolean save = stateUnsaved;
+        stateUnsaved = false;
+        ClusterState state = control.state();
+        Runnable job = () -> {
+            freeDiskBytes = disk.freeBytes();
+            if (save) {
+                disk.save(state);
+            }
+        };
+        activity.when(activity.run(resources.bulk().work(), job), done -> usingDisk = false, failure -> {
+            LOG.warn("Can't save the control state: {}", failure.getMessage());
+            usingDisk = false;
+        });
+    }
+
+    private String controllerAddress() {
+        return control.state()
+                .getRegionsOrDefault(node.region(), Region.getDefaultInstance())
+                .getControllerAddress();
+    }
+
+    private ServerReport report() {
+        followControl();
+        ServerReport.Builder report = ServerReport.newBuilder()
+                .setServer(Server.newBuilder()
+                        .setName(node.name())
+                        .setRegion(node.region())
+                        .setZone(node.zone())
+                        .setAddress(node.address())
+                        .setUp(true))
+                .setControlOffset(control.state().getNextOffset())
+                .setFreeDiskBytes(freeDiskBytes)
+                .setReadP99Micros(lastReadP99Micros);
+        replicas.describe(report);
+        lastReport = report.build();
+        return lastReport;
+    }
+
+    private void registerGauges() {
+        Supplier<Stream<ReplicaReport>> held = () -> lastReport.getReplicasList().stream();
+        Supplier<Stream<ReplicaReport>> serving = () -> held.get().filter(ReplicaReport::getServing);
+        gauge("replicas", () -> held.get().count());
+        gauge("replicas.serving", () -> serving.get().count());
+        gauge(
+                "lag.ms",
+                () -> serving.get().mapToLong(ReplicaReport::getLagMs).max().orElse(0));
+        gauge(
+                "disk.used.bytes",
+                () -> held.get().mapToLong(ReplicaReport::getDiskBytes).sum());
+        gauge("disk.free.bytes", () -> freeDiskBytes);
+        gauge("budget.in.bytes.per.second", inbound::bytesPerSecond);
+        gauge("budget.out.bytes.per.second", outbound::bytesPerSecond);
+    }
+
+    private void gauge(String name, Supplier<Number> value) {
+        Gauge.builder("tarn.server." + name, value).register(resources.meters());
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Call call) {
+        if (call.hasSyncState()) {
+            return control.answer(call.getSyncState());
+        }
+        long arrivedMs = resources.loop().nowMs();
+        return CompletableFuture.completedFuture(call)
+                .thenComposeAsync(arrived -> activity.start(() -> answer(arrived, arrivedMs)), resources.loop());
+    }
+
+    private CompletableFuture<Reply> answer(Call call, long arrivedMs) {
+        return switch (call.getKindCase()) {
+            case FETCH_STREAM -> feeds.answer(call.getFetchStream(), arrivedMs);
+            case FETCH_BASE -> feeds.answer(call.getFetchBase());
+            case DIGEST -> feeds.answer(call.getDigest());
+            case DESCRIBE_SERVER ->
+                CompletableFuture.completedFuture(
+                        Reply.newBuilder().setServerReport(report()).build());
+            default -> throw new TarnException(ErrorCode.INVALID, "A server doesn't take " + call.getKindCase());
+        };
+    }
+
+    /** Whether the cluster knows this server, and all of its replicas serve. */
+    public boolean ready() {
+        return ready;
+    }
+
+    /** Completes once its files are closed and its directory is free. The loop and executors must run until then. */
+    public CompletableFuture<Void> close() {
+        control.close();
+        return CompletableFuture.completedFuture(this)
+                .thenComposeAsync(
+                        unused -> CompletableFuture.allOf(activity.stop(), replicas.close()), resources.loop())
+                .whenComplete((done, failure) -> disk.close());
+    }
+}

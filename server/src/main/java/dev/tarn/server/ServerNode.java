@@ -1,0 +1,102 @@
+package dev.tarn.server;
+
+import com.google.common.io.Closer;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.net.RpcServer;
+import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.server.read.ReadService;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** A server on real threads and sockets. */
+public final class ServerNode implements AutoCloseable {
+    /** Set to {@code true} in a server's environment, it lifts the budgets for rebuilds and pushes. */
+    public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
+
+    private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+    private static final long CLOSE_SECONDS = 5;
+
+    private final Closer parts;
+    private final ServerCore core;
+
+    private ServerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters, Closer parts) {
+        this.parts = parts;
+        ThreadLoop loop = new ThreadLoop("tarn-server");
+        parts.register(loop::close);
+        KafkaLog log = new KafkaLog(cluster, node.region());
+        parts.register(log::close);
+        Resources resources = new Resources(
+                loop,
+                log,
+                lane(cluster, "live"),
+                lane(cluster, "bulk"),
+                pool("slow"),
+                meters,
+                Boolean.parseBoolean(System.getenv(UNLIMITED_BUDGETS)));
+        Catalog catalog = new Catalog();
+        ReadService reads = new ReadService(catalog, loop, meters);
+        core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros);
+        parts.register(this::closeCore);
+        RpcServer listener = RpcServer.start(cluster, node.listen(), node.port(), core, reads);
+        parts.register(listener::close);
+    }
+
+    public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
+        Closer parts = Closer.create();
+        try {
+            return new ServerNode(cluster, node, meters, parts);
+        } catch (RuntimeException e) {
+            close(parts);
+            throw e;
+        }
+    }
+
+    private Resources.Lane lane(ClusterConfig cluster, String name) {
+        NettyTransport transport = new NettyTransport(cluster, 1);
+        parts.register(transport::close);
+        return new Resources.Lane(transport, pool(name));
+    }
+
+    private ExecutorService pool(String name) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                THREADS_PER_POOL,
+                Thread.ofPlatform().daemon().name("tarn-" + name + "-", 1).factory());
+        parts.register(pool::shutdown);
+        return pool;
+    }
+
+    /** Doesn't wait out a long job: the stores recover from being left at any point. */
+    private void closeCore() {
+        core.close()
+                .copy()
+                .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** Whether the cluster knows this server, and all of its replicas serve. */
+    public boolean ready() {
+        return core.ready();
+    }
+
+    @Override
+    public void close() {
+        close(parts);
+    }
+
+    private static void close(Closer parts) {
+        try {
+            parts.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

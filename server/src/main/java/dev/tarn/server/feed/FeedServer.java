@@ -1,0 +1,129 @@
+package dev.tarn.server.feed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.Digest;
+import dev.tarn.proto.FetchBase;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.StreamFeed;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.Base;
+import dev.tarn.store.FeedChunk;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Answers other nodes from this server's replicas. Call it on the loop alone. */
+public final class FeedServer {
+    private final Resources resources;
+    private final Replicas replicas;
+    private final Budget outbound;
+
+    public FeedServer(Resources resources, Replicas replicas, Budget outbound) {
+        this.resources = resources;
+        this.replicas = replicas;
+        this.outbound = outbound;
+    }
+
+    public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
+        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        long from = checkOffset(fetch.getFrom());
+        if (fetch.getProbe()) {
+            StreamFeed.Builder feed = standing(replica, arrivedMs);
+            replica.wholeBases().forEach(base -> feed.addWholeBases(base.push().getId()));
+            return CompletableFuture.completedFuture(reply(feed));
+        }
+        if (fetch.getRebuild()) {
+            return outbound.run(
+                    Budget.Use.REBUILD,
+                    Timing.BULK_PATIENCE_MS,
+                    () -> read(replica, from, arrivedMs, resources.bulk().work(), Timing.BULK_CHUNK_BYTES),
+                    Reply::getSerializedSize);
+        }
+        long freshAsOfMs = replica.view().freshAsOfMs();
+        return replica.waiters()
+                .until(
+                        () -> replica.position() > from || replica.view().freshAsOfMs() > freshAsOfMs,
+                        Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
+                .thenCompose(
+                        news -> read(replica, from, arrivedMs, resources.live().work(), Timing.LIVE_CHUNK_BYTES));
+    }
+
+    private static CompletableFuture<Reply> read(
+            HostedReplica replica, long from, long arrivedMs, Executor executor, int maxBytes) {
+        if (from >= replica.position()) {
+            return CompletableFuture.completedFuture(reply(standing(replica, arrivedMs)));
+        }
+        return replica.use(replica.activity(), executor, () -> replica.stream().readFeed(from, maxBytes))
+                .thenApply(chunk -> withChunk(standing(replica, arrivedMs), chunk));
+    }
+
+    private static Reply withChunk(StreamFeed.Builder feed, FeedChunk chunk) {
+        return reply(feed.setChunk(UnsafeByteOperations.unsafeWrap(chunk.bytes())));
+    }
+
+    private static StreamFeed.Builder standing(HostedReplica replica, long arrivedMs) {
+        StreamFeed.Builder feed = StreamFeed.newBuilder()
+                .setPosition(replica.position())
+                .setServing(replica.view().serving());
+        Freshness freshness = replica.view().freshness();
+        return freshness.known() ? feed.setFreshMs(freshness.relativeTo(arrivedMs)) : feed;
+    }
+
+    public CompletableFuture<Reply> answer(FetchBase fetch) {
+        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        long from = checkOffset(fetch.getFrom());
+        HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
+        Base base = hosted.store().orElseThrow(() -> lacks("that base"));
+        if (fetch.getProbe()) {
+            return replica.waiters()
+                    .until(() -> base.position() > from, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
+                    .thenApply(news ->
+                            reply(BaseFeed.newBuilder().setTo(base.position()).build()));
+        }
+        return outbound.run(
+                fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
+                Timing.BULK_PATIENCE_MS,
+                () -> replica.use(
+                        hosted.activity(),
+                        resources.bulk().work(),
+                        () -> reply(base.read(from, Timing.BULK_CHUNK_BYTES))),
+                Reply::getSerializedSize);
+    }
+
+    public CompletableFuture<Reply> answer(Digest digest) {
+        return new Digester(require(digest.getDatasetId(), digest.getPartition()), digest)
+                .run()
+                .thenApply(result -> Reply.newBuilder().setDigestResult(result).build());
+    }
+
+    private HostedReplica require(long datasetId, int partition) {
+        return replicas.get(new ReplicaId(datasetId, partition))
+                .filter(replica -> !replica.view().stopped())
+                .orElseThrow(() -> lacks("a working replica of partition " + partition));
+    }
+
+    private static long checkOffset(long offset) {
+        if (offset < 0) {
+            throw new TarnException(ErrorCode.INVALID, "Offset " + offset + " is negative");
+        }
+        return offset;
+    }
+
+    private static TarnException lacks(String what) {
+        return new TarnException(ErrorCode.UNAVAILABLE, "This server doesn't have " + what);
+    }
+
+    private static Reply reply(StreamFeed.Builder feed) {
+        return Reply.newBuilder().setStreamFeed(feed).build();
+    }
+
+    private static Reply reply(BaseFeed feed) {
+        return Reply.newBuilder().setBaseFeed(feed).build();
+    }
+}

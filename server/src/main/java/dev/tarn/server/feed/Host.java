@@ -1,0 +1,32 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources;
+import java.util.function.Supplier;
+
+/**
+ * What the replicas of one server share.
+ *
+ * @param inbound for what they copy here. Sending has a budget of its own, so two servers never wait for each other
+ * @param onNews tells the controller of a change without waiting for the next report
+ */
+public record Host(
+        NodeConfig node,
+        Resources resources,
+        Supplier<ClusterState> state,
+        Catalog catalog,
+        ServerDisk disk,
+        Budget inbound,
+        Runnable onNews) {
+
+    long nowMs() {
+        return resources.loop().nowMs();
+    }
+
+    void count(String name, String source, long amount) {
+        resources.meters().counter("tarn.server." + name, "source", source).increment((double) amount);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.store.StreamState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Feeds a replica from its stream log, and appends the heartbeats by which it knows how fresh it is. */
+final class LogReader implements StreamSource {
+    static final long HEARTBEAT_MS = 1_000;
+    private static final long RETRY_MS = 50;
+    private static final long WAIT_FOR_PEER_MS = 10_000;
+
+    private final HostedReplica replica;
+    private final Host host;
+    private final Activity activity;
+    private final Topic topic;
+    private final Log.Cursor cursor;
+    private final Consumer<TarnException> onFailure;
+    private long heardMs;
+
+    LogReader(HostedReplica replica, Consumer<TarnException> onFailure) {
+        this.replica = replica;
+        this.onFailure = onFailure;
+        host = replica.host();
+        activity = replica.activity().child();
+        topic = Topic.stream(replica.id().datasetId());
+        StreamState state = replica.stream().state();
+        cursor = host.resources().log().open(topic, replica.id().partition(), state.position(), state.epoch());
+        heardMs = host.nowMs();
+        heartbeat();
+        read();
+    }
+
+    /** For how long the log has given no record, not even a heartbeat. */
+    long silentMs() {
+        return host.nowMs() - heardMs;
+    }
+
+    @Override
+    public void close() {
+        activity.stop();
+        cursor.close();
+    }
+
+    private void heartbeat() {
+        long sentMs = host.nowMs();
+        Runnable next = () -> activity.after(Math.max(0, sentMs + HEARTBEAT_MS - host.nowMs()), this::heartbeat);
+        activity.when(
+                host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
+                offset -> {
+                    next.run();
+                    replica.freshOnceAt(offset + 1, sentMs);
+                },
+                failure -> next.run());
+    }
+
+    private void read() {
+        activity.when(cursor.next(), records -> write(records, host.nowMs()), this::readFailed);
+    }
+
+    private void readFailed(TarnException failure) {
+        if (failure.code() == ErrorCode.CORRUPT) {
+            replica.halt(failure.getMessage());
+        } else {
+            replica.warn("can't read the log", failure.getMessage());
+            onFailure.accept(failure);
+        }
+    }
+
+    private void write(List<LogRecord> records, long readMs) {
+        heardMs = host.nowMs();
+        activity.when(submit(records, readMs), written -> wrote(records, readMs, written), failure -> {
+            if (failure.code() == ErrorCode.OVERLOADED) {
+                write(records, readMs);
+            } else {
+                onFailure.accept(failure);
+            }
+        });
+    }
+
+    private CompletableFuture<StreamWriter.Written> submit(List<LogRecord> records, long readMs) {
+        DatasetView view = host.catalog().dataset(replica.id().datasetId());
+        boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > readMs;
+        RecordScreen screen = replica.screen();
+        Supplier<StreamWriter.Written> job = () -> replica.writer().write(records, screen, schemasCurrent);
+        long bytes = records.stream().mapToLong(record -> record.value().length).sum();
+        if (replica.view().caughtUp()) {
+            return replica.change(activity, host.resources().live().work(), job);
+        }
+        return host.inbound()
+                .run(
+                        Budget.Use.REBUILD,
+                        Timing.BULK_TIMEOUT_MS,
+                        () -> replica.change(activity, host.resources().bulk().work(), job),
+                        written -> bytes);
+    }
+
+    private void wrote(List<LogRecord> records, long readMs, StreamWriter.Written written) {
+        if (!written.skipped().isEmpty()) {
+            host.count("skipped.records", "stream", written.skipped().size());
+            replica.warn("skipped a record of the stream log", written.skipped().getFirst());
+        }
+        if (written.obstacle() == StreamWriter.Obstacle.NONE) {
+            host.count(
+                    "stream.bytes",
+                    "log",
+                    records.stream().mapToLong(record -> record.value().length).sum());
+            read();
+        } else if (written.obstacle() == StreamWriter.Obstacle.INCOMPLETE && host.nowMs() - readMs > WAIT_FOR_PEER_MS) {
+            replica.view().reportCorrupt("no peer is left to finish its copy, and the log alone can't");
+        } else {
+            activity.after(RETRY_MS, () -> write(records, readMs));
+        }
+    }
+}

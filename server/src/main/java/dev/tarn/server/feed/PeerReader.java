@@ -1,0 +1,139 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.server.feed.Survey.Answer;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources.Lane;
+import dev.tarn.store.FeedChunk;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
+final class PeerReader implements StreamSource {
+    private static final long RETRY_MS = 50;
+
+    private final HostedReplica replica;
+    private final Host host;
+    private final Activity activity;
+    private final boolean leader;
+    private final Consumer<Ending> onEnd;
+    private Answer latest;
+
+    enum Ending {
+        /** The peer is silent or stale, or its chunk could not be stored. */
+        FAILED,
+        COPIED,
+        /** The peer's chunks don't end at the position that is held. */
+        NEEDS_LOG
+    }
+
+    private record Step(Answer answer, boolean taken) {}
+
+    /** A leader is followed while it stays fresh. Any other peer is copied until it has no more to give. */
+    PeerReader(HostedReplica replica, Answer peer, boolean leader, Consumer<Ending> onEnd) {
+        this.replica = replica;
+        this.leader = leader;
+        this.onEnd = onEnd;
+        host = replica.host();
+        activity = replica.activity().child();
+        latest = peer;
+        replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
+        next();
+    }
+
+    String address() {
+        return latest.address();
+    }
+
+    boolean leader() {
+        return leader;
+    }
+
+    @Override
+    public void close() {
+        activity.stop();
+    }
+
+    private void next() {
+        if (replica.writer().standing()) {
+            activity.after(RETRY_MS, this::next);
+            return;
+        }
+        boolean bulk = !leader || (!replica.view().caughtUp() && replica.position() < latest.position());
+        CompletableFuture<Step> step = bulk
+                ? host.inbound()
+                        .run(
+                                Budget.Use.REBUILD,
+                                Timing.BULK_TIMEOUT_MS,
+                                () -> activity.start(() -> fetch(true)),
+                                done -> done.answer().feed().getChunk().size())
+                : fetch(false);
+        activity.when(step, done -> stepped(done, bulk), this::failed);
+    }
+
+    private CompletableFuture<Step> fetch(boolean bulk) {
+        Lane lane = bulk ? host.resources().bulk() : host.resources().live();
+        Call call = Call.newBuilder()
+                .setFetchStream(FetchStream.newBuilder()
+                        .setDatasetId(replica.id().datasetId())
+                        .setPartition(replica.id().partition())
+                        .setFrom(replica.position())
+                        .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
+                        .setRebuild(bulk))
+                .build();
+        long sentMs = host.nowMs();
+        return lane.transport()
+                .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
+                .thenComposeAsync(
+                        reply -> store(Answer.of(address(), reply.getStreamFeed(), sentMs), lane),
+                        host.resources().loop());
+    }
+
+    private CompletableFuture<Step> store(Answer answer, Lane lane) {
+        if (answer.feed().getChunk().isEmpty()) {
+            return CompletableFuture.completedFuture(new Step(answer, true));
+        }
+        return replica.change(
+                activity, lane.work(), () -> new Step(answer, replica.writer().write(parse(answer))));
+    }
+
+    private static FeedChunk parse(Answer answer) {
+        try {
+            return FeedChunk.parse(answer.feed().getChunk().toByteArray());
+        } catch (TarnException damaged) {
+            // The fault is the peer's or the network's, so it must not pass for damage to this replica.
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, answer.address() + " sent a bad chunk: " + damaged.getMessage(), damaged);
+        }
+    }
+
+    private void stepped(Step step, boolean bulk) {
+        latest = step.answer();
+        host.count(
+                "stream.bytes",
+                bulk ? "copy" : "leader",
+                latest.feed().getChunk().size());
+        replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
+        if (!step.taken() && !replica.writer().standing()) {
+            onEnd.accept(Ending.NEEDS_LOG);
+        } else if (!leader && (replica.position() >= latest.position() || replica.lagMs() <= Timing.STALE_MS)) {
+            onEnd.accept(Ending.COPIED);
+        } else if (!bulk && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS) {
+            onEnd.accept(Ending.FAILED);
+        } else {
+            next();
+        }
+    }
+
+    private void failed(TarnException failure) {
+        if (failure.code() == ErrorCode.OVERLOADED) {
+            activity.after(RETRY_MS, this::next);
+        } else {
+            onEnd.accept(Ending.FAILED);
+        }
+    }
+}

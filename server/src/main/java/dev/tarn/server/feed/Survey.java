@@ -1,0 +1,84 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.proto.StreamFeed;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.replica.ReplicaId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Asks a partition's other replicas where they stand, each at most once. */
+final class Survey {
+    private static final long TIMEOUT_MS = 1_000;
+    private static final CompletableFuture<Optional<Answer>> NOBODY =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private final Host host;
+    private final Call probe;
+    private final Map<String, CompletableFuture<Optional<Answer>>> asked = new HashMap<>();
+
+    /** A peer's reply, with its freshness on this server's clock. */
+    record Answer(String address, StreamFeed feed, long freshAsOfMs) {
+        static Answer of(String address, StreamFeed feed, long sentMs) {
+            return new Answer(address, feed, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
+        }
+
+        long position() {
+            return feed.getPosition();
+        }
+    }
+
+    Survey(Host host, ReplicaId id) {
+        this.host = host;
+        probe = Call.newBuilder()
+                .setFetchStream(FetchStream.newBuilder()
+                        .setDatasetId(id.datasetId())
+                        .setPartition(id.partition())
+                        .setProbe(true))
+                .build();
+    }
+
+    /** Spends no time on a peer that has just failed. */
+    void skip(String address) {
+        asked.put(address, NOBODY);
+    }
+
+    /** The first of the peers whose answer passes. They are asked together. */
+    CompletableFuture<Optional<Answer>> first(List<String> peers, Predicate<Answer> test) {
+        CompletableFuture<Optional<Answer>> found = NOBODY;
+        for (String peer : peers) {
+            CompletableFuture<Optional<Answer>> answer = asked.computeIfAbsent(peer, this::ask);
+            found = found.thenCompose(
+                    earlier -> earlier.isPresent() ? completed(earlier) : answer.thenApply(it -> it.filter(test)));
+        }
+        return found;
+    }
+
+    /** As {@link #first}, and other regions are asked only if this one has no such peer. */
+    CompletableFuture<Optional<Answer>> nearest(Peers peers, Predicate<Answer> test) {
+        return first(peers.inRegion(), test)
+                .thenCompose(near -> near.isPresent() ? completed(near) : first(peers.elsewhere(), test));
+    }
+
+    private static CompletableFuture<Optional<Answer>> completed(Optional<Answer> answer) {
+        return CompletableFuture.completedFuture(answer);
+    }
+
+    private CompletableFuture<Optional<Answer>> ask(String address) {
+        long sentMs = host.nowMs();
+        return host.resources()
+                .live()
+                .transport()
+                .call(address, probe, TIMEOUT_MS)
+                .handleAsync(
+                        (reply, failure) -> failure == null
+                                ? Optional.of(Answer.of(address, reply.getStreamFeed(), sentMs))
+                                : Optional.empty(),
+                        host.resources().loop());
+    }
+}

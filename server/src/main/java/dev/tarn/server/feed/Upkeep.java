@@ -1,0 +1,90 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.Base;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StreamStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+
+/** Goes round a server's stores, one step at a time: to compact them, and slowly, to find damage before a read does. */
+final class Upkeep {
+    private static final long COMPACTION_ROUND_MS = 1_000;
+    private static final long SCRUB_ROUND_MS = 10_000;
+    private static final long SCRUB_STEP_MS = 250;
+    private static final int SCRUB_STEP_BYTES = 1 << 20;
+
+    private final Resources resources;
+    private final Map<ReplicaId, HostedReplica> replicas;
+    private final Activity activity;
+
+    /** {@code step} takes a cursor, which is 0 at first, and gives the next one or {@link Base#SCRUBBED}. */
+    private record Scrub(HostedReplica replica, Activity owner, LongUnaryOperator step) {}
+
+    Upkeep(Resources resources, Map<ReplicaId, HostedReplica> replicas, Activity activity) {
+        this.resources = resources;
+        this.replicas = replicas;
+        this.activity = activity;
+    }
+
+    void start() {
+        activity.after(COMPACTION_ROUND_MS, this::compactAll);
+        activity.after(SCRUB_ROUND_MS, this::scrubAll);
+    }
+
+    private void compactAll() {
+        CompletableFuture<Boolean> round = CompletableFuture.completedFuture(false);
+        for (HostedReplica replica : replicas.values()) {
+            round = round.thenCompose(worked -> compact(replica).thenApply(compacted -> worked || compacted));
+        }
+        activity.when(
+                round,
+                worked -> activity.after(worked ? 0 : COMPACTION_ROUND_MS, this::compactAll),
+                failure -> activity.after(COMPACTION_ROUND_MS, this::compactAll));
+    }
+
+    private CompletableFuture<Boolean> compact(HostedReplica replica) {
+        StreamStore stream = replica.stream();
+        return replica.use(replica.activity(), resources.slowWork(), () -> stream.needsCompaction() && stream.compact())
+                .exceptionally(failure -> false);
+    }
+
+    private void scrubAll() {
+        Deque<Scrub> stores = new ArrayDeque<>();
+        for (HostedReplica replica : replicas.values()) {
+            StreamStore stream = replica.stream();
+            long end = replica.position();
+            stores.add(new Scrub(replica, replica.activity(), cursor -> {
+                FeedChunk chunk = stream.readFeed(cursor, SCRUB_STEP_BYTES);
+                return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
+            }));
+            for (HostedBase hosted : replica.wholeBases()) {
+                Base base = hosted.whole().orElseThrow();
+                stores.add(new Scrub(replica, hosted.activity(), cursor -> base.scrub(cursor, SCRUB_STEP_BYTES)));
+            }
+        }
+        scrub(stores, 0);
+    }
+
+    private void scrub(Deque<Scrub> stores, long cursor) {
+        Scrub store = stores.peekFirst();
+        if (store == null) {
+            activity.after(SCRUB_ROUND_MS, this::scrubAll);
+            return;
+        }
+        store.replica()
+                .use(store.owner(), resources.slowWork(), () -> store.step().applyAsLong(cursor))
+                .exceptionally(failure -> Base.SCRUBBED)
+                .thenAccept(next -> {
+                    if (next == Base.SCRUBBED) {
+                        stores.removeFirst();
+                    }
+                    activity.after(SCRUB_STEP_MS, () -> scrub(stores, next == Base.SCRUBBED ? 0 : next));
+                });
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tarn.server.work;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Admits the steps of bulk copies in one direction: a few at a time, at a byte rate that falls while reads or the
+ * live stream suffer. Rebuilds go before pushes, and neither starves. Call it on the loop alone.
+ */
+public final class Budget {
+    public static final long SLOWEST_BYTES_PER_SECOND = 16L << 20;
+    private static final long FASTEST_BYTES_PER_SECOND = 8L << 30;
+    private static final long CAUTIOUS_BYTES_PER_SECOND = 128L << 20;
+    private static final int CONCURRENT_STEPS = 8;
+    private static final int REBUILD_STEPS_PER_PUSH_STEP = 3;
+    private static final long BURST_MS = 20;
+
+    public enum Use {
+        REBUILD,
+        PUSH
+    }
+
+    /** How the work that outranks copies is doing. */
+    public enum Load {
+        IDLE,
+        BUSY,
+        SUFFERING
+    }
+
+    private final Loop loop;
+    private final boolean unlimited;
+    private final Deque<Runnable> rebuilds = new ArrayDeque<>();
+    private final Deque<Runnable> pushes = new ArrayDeque<>();
+    private volatile long bytesPerSecond = CAUTIOUS_BYTES_PER_SECOND;
+    private int running;
+    private int rebuildStepsInARow;
+    private double paidUntilMs = Double.NEGATIVE_INFINITY;
+    private boolean wakeScheduled;
+    private long bytesSinceAdjusted;
+    private long adjustedMs;
+
+    public Budget(Loop loop, boolean unlimited) {
+        this.loop = loop;
+        this.unlimited = unlimited;
+        adjustedMs = loop.nowMs();
+    }
+
+    /** Starts the step when its turn comes, and charges what it moved. Fails with OVERLOADED after the patience. */
+    public <T> CompletableFuture<T> run(
+            Use use, long patienceMs, Supplier<CompletableFuture<T>> step, ToLongFunction<T> bytes) {
+        if (unlimited) {
+            return step.get();
+        }
+        Deque<Runnable> queue = use == Use.REBUILD ? rebuilds : pushes;
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        Runnable admit = () -> turn.complete(true);
+        Loop.Timer timer = loop.schedule(patienceMs, () -> {
+            queue.remove(admit);
+            turn.completeExceptionally(new TarnException(ErrorCode.OVERLOADED, "The budget for copies is used up"));
+        });
+        CompletableFuture<T> result = turn.thenCompose(admitted -> {
+            timer.cancel();
+            return turn.thenCompose(unused -> step.get())
+                    .whenCompleteAsync((value, failure) -> ended(failure == null ? bytes.applyAsLong(value) : 0), loop);
+        });
+        queue.add(admit);
+        admitNext();
+        return result;
+    }
+
+    /** Call it about twice a second. Beside reads, the rate stays near what has been seen to do no harm. */
+    public void adjust(Load load) {
+        long nowMs = loop.nowMs();
+        long used = bytesSinceAdjusted * 1000 / Math.max(1, nowMs - adjustedMs);
+        long next = switch (load) {
+            case IDLE -> 2 * bytesPerSecond;
+            case BUSY -> Math.min(bytesPerSecond * 5 / 4, Math.max(CAUTIOUS_BYTES_PER_SECOND, 2 * used));
+            case SUFFERING -> Math.min(bytesPerSecond, Math.max(CAUTIOUS_BYTES_PER_SECOND, used)) / 2;
+        };
+        bytesPerSecond = Math.clamp(next, SLOWEST_BYTES_PER_SECOND, FASTEST_BYTES_PER_SECOND);
+        bytesSinceAdjusted = 0;
+        adjustedMs = nowMs;
+    }
+
+    /** Any thread may ask. */
+    public long bytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    private void ended(long bytes) {
+        running--;
+        bytesSinceAdjusted += bytes;
+        paidUntilMs = Math.max(paidUntilMs, (double) (loop.nowMs() - BURST_MS)) + 1000.0 * bytes / bytesPerSecond;
+        admitNext();
+    }
+
+    private void admitNext() {
+        while (running < CONCURRENT_STEPS && !(rebuilds.isEmpty() && pushes.isEmpty())) {
+            double owedMs = paidUntilMs - (double) loop.nowMs();
+            if (owedMs > 0) {
+                wakeAfter((long) Math.ceil(owedMs));
+                return;
+            }
+            boolean pushesTurn =
+                    rebuilds.isEmpty() || (!pushes.isEmpty() && rebuildStepsInARow >= REBUILD_STEPS_PER_PUSH_STEP);
+            rebuildStepsInARow = pushesTurn ? 0 : Math.min(rebuildStepsInARow + 1, REBUILD_STEPS_PER_PUSH_STEP);
+            running++;
+            (pushesTurn ? pushes : rebuilds).remove().run();
+        }
+    }
+
+    private void wakeAfter(long delayMs) {
+        if (!wakeScheduled) {
+            wakeScheduled = true;
+            loop.schedule(delayMs, () -> {
+                wakeScheduled = false;
+                admitNext();
+            });
+        }
+    }
+}
