@@ -7,6 +7,7 @@ import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,22 @@ abstract class NodeCommand extends Subcommand {
         Started start(NodeConfig node, MeterRegistry metrics) {
             ControllerNode controller = ControllerNode.start(cluster(), node, metrics);
             return new Started(controller, controller::ready);
+        }
+    }
+
+    @Command(
+            name = "server",
+            description = "Run a server, or drain, restore or remove one.",
+            subcommands = {ServerChange.Drain.class, ServerChange.Restore.class, ServerChange.Remove.class})
+    static final class Server extends NodeCommand {
+        Server() {
+            super(Role.SERVER);
+        }
+
+        @Override
+        Started start(NodeConfig node, MeterRegistry metrics) {
+            ServerNode server = ServerNode.start(cluster(), node, metrics);
+            return new Started(server, server::ready);
         }
     }
 

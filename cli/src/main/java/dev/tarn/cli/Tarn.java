@@ -26,10 +26,11 @@ import picocli.CommandLine.ScopeType;
             RunningPushCommand.Abort.class,
             VerifyCommand.class,
             RegionCommand.class,
+            BenchCommand.class,
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
+            NodeCommand.Server.class,
             NodeCommand.Gateway.class,
-            BenchCommand.class,
             HelpCommand.class,
         })
 public final class Tarn {
