@@ -19,6 +19,8 @@ import picocli.CommandLine.ScopeType;
             LocalCommand.class,
             DatasetCommand.class,
             GetCommand.class,
+            PushCommand.class,
+            WriteCommand.class,
             StatusCommand.class,
             VersionsCommand.class,
             RollbackCommand.class,

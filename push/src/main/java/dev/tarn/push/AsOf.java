@@ -2,7 +2,11 @@ package dev.tarn.push;
 
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 
 /** The moment up to which a push's data reflects the world. Streamed writes from then on win over it. */
 public final class AsOf {
@@ -20,6 +24,20 @@ public final class AsOf {
 
     public static AsOf time(Instant time) {
         return new AsOf(BeginPush.newBuilder().setTimeMs(time.toEpochMilli()));
+    }
+
+    /** Reads {@code now}, or an ISO-8601 time with its offset. */
+    public static AsOf parse(String text) {
+        try {
+            return text.equalsIgnoreCase("now")
+                    ? NOW
+                    : time(OffsetDateTime.parse(text.replace(' ', 'T')).toInstant());
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "'" + text + "' is neither now nor a time with its zone, such as 2030-01-31T02:00:00Z",
+                    e);
+        }
     }
 
     BeginPush.Builder request() {

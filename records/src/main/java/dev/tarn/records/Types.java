@@ -11,7 +11,7 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Small questions about Avro schemas. */
-final class Types {
+public final class Types {
     private Types() {}
 
     static List<Schema> branches(Schema schema) {
@@ -19,7 +19,7 @@ final class Types {
     }
 
     /** The other branch of a union with null; any other schema as it is. */
-    static Schema nonNull(Schema schema) {
+    public static Schema nonNull(Schema schema) {
         if (!schema.isUnion()) {
             return schema;
         }
@@ -51,7 +51,7 @@ final class Types {
 
     /** Avro checks each new field's name unless a thread-local setting says otherwise. */
     @SuppressWarnings("deprecation")
-    static Schema record(String fullName, @Nullable String doc, Supplier<List<Schema.Field>> fields) {
+    public static Schema record(String fullName, @Nullable String doc, Supplier<List<Schema.Field>> fields) {
         NameValidator before = Schema.getNameValidator();
         Schema.setNameValidator(NameValidator.NO_VALIDATION);
         try {

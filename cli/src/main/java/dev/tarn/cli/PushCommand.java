@@ -1,0 +1,106 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.load.FilePush;
+import dev.tarn.client.TarnClient;
+import dev.tarn.input.InputFiles;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "push",
+        description = "Load files or folders as a new version, and wait until the healthy regions serve it.")
+final class PushCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "PATH",
+            description = "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, or - for standard input.")
+    List<Path> paths;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "TIME",
+            description = "How recent the data is: an ISO-8601 time, an age such as 3h, or now. "
+                    + "Streamed writes since then win over it.")
+    @Nullable
+    String asOf;
+
+    @Option(
+            names = "--latest-by",
+            paramLabel = "COL",
+            description = "Of rows with the same key, keep the one with the highest number or time in this column.")
+    @Nullable
+    String latestBy;
+
+    @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
+    boolean hold;
+
+    @Option(names = "--confirm", description = "Accept an empty push, or a key count far from the current version's.")
+    boolean confirm;
+
+    @Override
+    void run() throws IOException {
+        AsOf time = checkUsage(this::asOf);
+        long expectedBytes = InputFiles.measure(paths);
+        try (TarnClient client = connect()) {
+            PushJob job = await(PushJob.begin(client, name, time, expectedBytes));
+            report(new FilePush(client.admin(), job, latestBy, this::note).run(paths, sealOptions()));
+        } catch (TarnException e) {
+            throw new TarnException(e.code(), e.getMessage().replace("confirm it", "push again with --confirm"), e);
+        }
+    }
+
+    private AsOf asOf() {
+        if (asOf == null) {
+            return AsOf.DEFAULT;
+        }
+        return DurationConverter.accepts(asOf)
+                ? AsOf.time(Instant.now().minus(new DurationConverter().convert(asOf)))
+                : AsOf.parse(asOf);
+    }
+
+    private PushJob.Option[] sealOptions() {
+        List<PushJob.Option> options = new ArrayList<>();
+        if (hold) {
+            options.add(PushJob.Option.HOLD);
+        }
+        if (confirm) {
+            options.add(PushJob.Option.CONFIRM);
+        }
+        return options.toArray(PushJob.Option[]::new);
+    }
+
+    private void report(PushResult result) {
+        String id = DatasetReport.pushId(result.pushId());
+        ObjectNode document = Output.object()
+                .put("version", result.held() ? null : result.version())
+                .put("keys", result.keys())
+                .put("bytes", result.bytes())
+                .put("push", id)
+                .put("held", result.held());
+        print(
+                document,
+                result.held()
+                        ? "Push %s has %,d keys, and is held. Serve it with: tarn activate %s %s"
+                                .formatted(id, result.keys(), name, id)
+                        : "Version %d of %s is served, with %,d keys."
+                                .formatted(result.version(), name, result.keys()));
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tarn.cli;
+
+import dev.tarn.cli.load.FileWrite;
+import dev.tarn.client.TarnClient;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "write", description = "Stream the rows of a file as puts, in order.")
+final class WriteCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Parameters(
+            index = "1",
+            paramLabel = "PATH",
+            description = "A file or folder in any format that push takes, or - for standard input.")
+    Path path;
+
+    @Override
+    void run() {
+        try (TarnClient client = connect()) {
+            long rows = FileWrite.run(client, name, path);
+            print(Output.object().put("rows", rows), "Saved %,d %s.".formatted(rows, rows == 1 ? "row" : "rows"));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tarn.cli.load;
+
+import static dev.tarn.client.TarnClient.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tarn.client.Admin;
+import dev.tarn.input.Input;
+import dev.tarn.input.InputFiles;
+import dev.tarn.input.Place;
+import dev.tarn.input.Receiver;
+import dev.tarn.input.Row;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.DuplicateKeyException;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+
+/** Carries a push that has begun through to its end, with one task for each core. */
+public final class FilePush {
+    private static final long NOTE_EVERY_S = 10;
+    private static final long ABORT_WAIT_S = 5;
+
+    private final Admin admin;
+    private final PushJob job;
+    private final @Nullable String latestBy;
+    private final Consumer<String> notes;
+    private final int threads = Input.threads();
+    private volatile boolean sealing;
+
+    public FilePush(Admin admin, PushJob job, @Nullable String latestBy, Consumer<String> notes) {
+        this.admin = admin;
+        this.job = job;
+        this.latestBy = latestBy;
+        this.notes = notes;
+    }
+
+    public PushResult run(List<Path> paths, PushJob.Option... options) throws IOException {
+        Thread onSignal = new Thread(() -> abort("The push command was stopped"));
+        Runtime.getRuntime().addShutdownHook(onSignal);
+        try (InputFiles files = InputFiles.find(paths)) {
+            Input input = new Input(files, job.dataset());
+            SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
+            DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+            List<TaskResult> results = write(input, files.bytes(), codec);
+            schemas.register(admin);
+            sealing = true;
+            try {
+                return awaitDone(job.commit(results, options));
+            } catch (DuplicateKeyException e) {
+                throw explain(e, input, codec);
+            }
+        } catch (IOException | RuntimeException e) {
+            if (!sealing) {
+                abort(TarnException.from(e).getMessage());
+            }
+            throw e;
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(onSignal);
+        }
+    }
+
+    private List<TaskResult> write(Input input, long bytes, DatasetCodec codec) throws IOException {
+        long bufferBytes = Runtime.getRuntime().maxMemory() / 8 / threads;
+        List<TaskWriter> tasks =
+                Stream.generate(() -> job.newTask(bufferBytes)).limit(threads).toList();
+        if (latestBy == null || bytes == 0) {
+            read(
+                    input,
+                    bytes,
+                    tasks.stream()
+                            .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), row.value(codec)))
+                            .toList());
+        } else {
+            try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes)) {
+                Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), row.value(codec), place);
+                read(input, bytes, Collections.nCopies(threads, collect));
+                latest.drainTo(tasks.stream()
+                        .<BiConsumer<byte[], byte[]>>map(task -> task::put)
+                        .toList());
+            }
+        }
+        List<CompletableFuture<TaskResult>> finishing =
+                tasks.stream().map(TaskWriter::finish).toList();
+        return finishing.stream().map(task -> await(task)).toList();
+    }
+
+    private static void read(Input input, long bytes, List<Receiver<Row>> receivers) {
+        try (ProgressBar bar = Meter.ofBytes("Reading", bytes)) {
+            input.read(receivers, bar::stepBy);
+        }
+    }
+
+    private PushResult awaitDone(CompletableFuture<PushResult> done) {
+        while (!endsWithin(done, NOTE_EVERY_S)) {
+            List<String> loading = job.regionsLoading();
+            notes.accept(
+                    loading.isEmpty()
+                            ? "Waiting for the swap, which needs two regions."
+                            : "Waiting for " + String.join(", ", loading) + " to load the push.");
+        }
+        return await(done);
+    }
+
+    /** If the controllers can't be told, they abort the push themselves once it goes quiet. */
+    private void abort(String reason) {
+        endsWithin(job.abort(reason), ABORT_WAIT_S);
+    }
+
+    private static boolean endsWithin(CompletableFuture<?> future, long seconds) {
+        return await(future.handle((result, failure) -> true).completeOnTimeout(false, seconds, SECONDS));
+    }
+
+    /** The servers know only the key. Reading the input again finds its rows, and costs a good push nothing. */
+    private TarnException explain(DuplicateKeyException duplicate, Input input, DatasetCodec codec) {
+        byte[] key = duplicate.key();
+        List<Place> first = new ArrayList<>();
+        Receiver<Row> search = (row, place) -> {
+            if (Arrays.equals(row.key(codec), key)) {
+                keepFirstTwo(first, place);
+            }
+        };
+        input.read(Collections.nCopies(threads, search), bytes -> {});
+        String where = first.size() < 2 ? "" : " at " + first.getFirst() + " and at " + first.getLast();
+        String advice = codec.isBytes() ? "" : ". To keep the latest row of each key, add --latest-by COL";
+        return new TarnException(
+                ErrorCode.INVALID, "Duplicate key " + codec.keys().toJson(key) + where + advice, duplicate);
+    }
+
+    private static void keepFirstTwo(List<Place> first, Place place) {
+        synchronized (first) {
+            first.add(place);
+            first.sort(Comparator.naturalOrder());
+            if (first.size() > 2) {
+                first.removeLast();
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tarn.cli.load;
+
+import java.io.Console;
+import me.tongfei.progressbar.ConsoleProgressBarConsumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+
+/** Progress on standard error: a moving bar on a terminal, and an occasional line in a log. */
+final class Meter {
+    private static final int WIDTH = 80;
+    private static final long MEBIBYTE = 1 << 20;
+    private static final long KIBIBYTE = 1 << 10;
+
+    private Meter() {}
+
+    static ProgressBar ofBytes(String task, long total) {
+        Console console = System.console();
+        boolean terminal = console != null && console.isTerminal();
+        boolean large = total >= 10 * MEBIBYTE;
+        return new ProgressBarBuilder()
+                .setTaskName(task)
+                .setInitialMax(total)
+                .setUnit(large ? " MiB" : " KiB", large ? MEBIBYTE : KIBIBYTE)
+                .setStyle(ProgressBarStyle.ASCII)
+                .setUpdateIntervalMillis(terminal ? 200 : 10_000)
+                .setConsumer(
+                        terminal
+                                ? new ConsoleProgressBarConsumer(System.err, WIDTH)
+                                : new DelegatingProgressBarConsumer(System.err::println, WIDTH))
+                .build();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Schemas;
+import dev.tarn.records.Types;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.apache.avro.Conversions;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericFixed;
+
+/** How late a row is: one of its columns as a number. It reads the encoded value, so all formats rank alike. */
+final class RowRank {
+    private static final Conversions.DecimalConversion DECIMALS = new Conversions.DecimalConversion();
+    private static final DateTimeFormatter ISO = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .optionalStart()
+            .appendLiteral('T')
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .optionalStart()
+            .appendOffsetId()
+            .toFormatter(Locale.ROOT);
+
+    private final DatasetCodec codec;
+    private final String column;
+    private final Schema type;
+    private final Schema onlyColumn;
+
+    RowRank(DatasetCodec codec, String column) {
+        Schemas schemas = codec.schemas();
+        Schema value = schemas.value(schemas.newestId());
+        Schema.Field field = value.getField(column);
+        if (field == null) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "--latest-by takes one of the columns "
+                            + value.getFields().stream().map(Schema.Field::name).toList() + ", not '" + column + "'");
+        }
+        this.codec = codec;
+        this.column = column;
+        this.type = Types.nonNull(field.schema());
+        this.onlyColumn =
+                Types.record(value.getFullName(), null, () -> List.of(new Schema.Field(field, field.schema())));
+    }
+
+    BigDecimal of(byte[] value) {
+        Object cell = codec.values().toRecord(value, onlyColumn).get(0);
+        boolean decimal = type.getLogicalType() instanceof LogicalTypes.Decimal;
+        return switch (cell) {
+            case Long number -> BigDecimal.valueOf(number);
+            case Integer number -> BigDecimal.valueOf(number);
+            case Number number when Double.isFinite(number.doubleValue()) -> BigDecimal.valueOf(number.doubleValue());
+            case ByteBuffer bytes when decimal -> DECIMALS.fromBytes(bytes, type, type.getLogicalType());
+            case GenericFixed fixed when decimal -> DECIMALS.fromFixed(fixed, type, type.getLogicalType());
+            case CharSequence text -> seconds(text.toString());
+            case null, default -> throw unranked(String.valueOf(cell));
+        };
+    }
+
+    /** Text has no order that can be trusted, unless it is a time. One without a zone counts as UTC. */
+    private BigDecimal seconds(String text) {
+        try {
+            TemporalAccessor parsed = ISO.parse(text.replace(' ', 'T'));
+            Instant time = LocalDate.from(parsed)
+                    .atTime(Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT))
+                    .toInstant(Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC));
+            return BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
+        } catch (DateTimeParseException e) {
+            throw unranked('"' + text + '"');
+        }
+    }
+
+    private TarnException unranked(String cell) {
+        return new TarnException(
+                ErrorCode.INVALID, "--latest-by needs a number or an ISO-8601 time in '" + column + "', not " + cell);
+    }
+}

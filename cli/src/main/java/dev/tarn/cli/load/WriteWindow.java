@@ -1,0 +1,148 @@
+package dev.tarn.cli.load;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.input.Place;
+import dev.tarn.input.Receiver;
+import dev.tarn.input.Row;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Sends rows in order, a few batches ahead of the log's answers, and keeps count of what is saved. */
+final class WriteWindow {
+    private static final int BATCH_ROWS = 2_000;
+    private static final long BATCH_BYTES = 1 << 20;
+    private static final long WINDOW_BYTES = 16 << 20;
+    private static final int ROW_OVERHEAD_BYTES = 256;
+
+    private record Batch(Place first, Place last, int rows, long bytes, CompletableFuture<WriteResult> result) {}
+
+    private final RawDataset target;
+    private final Dataset dataset;
+    private final Queue<Batch> inFlight = new ArrayDeque<>();
+    private final List<Write> writes = new ArrayList<>();
+    private final List<Place> places = new ArrayList<>();
+    private long batchBytes;
+    private long bytesInFlight;
+    private long savedRows;
+    private @Nullable TarnException failure;
+    /** The rows from the first batch that failed to the last that may have been saved. */
+    private @Nullable Place firstInDoubt;
+
+    private @Nullable Place lastInDoubt;
+
+    WriteWindow(RawDataset target, Dataset dataset) {
+        this.target = target;
+        this.dataset = dataset;
+    }
+
+    Receiver<Row> receiver(DatasetCodec codec) {
+        return new Receiver<>() {
+            @Override
+            public void accept(Row row, Place place) {
+                add(row.key(codec), row.value(codec), place);
+            }
+
+            @Override
+            public void pause() {
+                send();
+                settle(WINDOW_BYTES);
+                throwIfFailed();
+            }
+        };
+    }
+
+    /** Waits for the rest, and returns the number of rows. */
+    long finish() {
+        send();
+        settle(0);
+        throwIfFailed();
+        return savedRows;
+    }
+
+    /** Saves the good rows before the one at fault, and adds to the failure what was saved and what wasn't. */
+    TarnException account(TarnException cause) {
+        send();
+        settle(0);
+        String saved =
+                savedRows == 1 ? "The first row was saved" : "The first %,d rows were saved".formatted(savedRows);
+        if (lastInDoubt != null) {
+            return new TarnException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    cause.getMessage() + ". " + saved + "; those from " + firstInDoubt + " to " + lastInDoubt
+                            + " may or may not be; no later one was.",
+                    cause);
+        }
+        String account = savedRows == 0 ? "Nothing was saved." : saved + ", and no later one.";
+        return new TarnException(cause.code(), cause.getMessage() + ". " + account, cause);
+    }
+
+    private void add(byte[] key, byte[] value, Place place) {
+        Limits.checkValue(value);
+        writes.add(Write.put(key, value));
+        places.add(place);
+        batchBytes += ROW_OVERHEAD_BYTES + (long) key.length + value.length;
+        if (writes.size() >= BATCH_ROWS || batchBytes >= BATCH_BYTES) {
+            send();
+            settle(WINDOW_BYTES);
+        }
+    }
+
+    private void send() {
+        if (!writes.isEmpty() && failure == null) {
+            List<Write> batch = List.copyOf(writes);
+            CompletableFuture<WriteResult> result = target.writeAsync(now -> forSameDataset(now, batch), null);
+            inFlight.add(new Batch(places.getFirst(), places.getLast(), batch.size(), batchBytes, result));
+            bytesInFlight += batchBytes;
+        }
+        writes.clear();
+        places.clear();
+        batchBytes = 0;
+    }
+
+    /** The values name schemas of the dataset for which they were encoded. */
+    private List<Write> forSameDataset(Dataset now, List<Write> batch) {
+        if (now.getId() != dataset.getId()) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "The dataset was deleted, and a new one has its name");
+        }
+        return batch;
+    }
+
+    private void settle(long downToBytes) {
+        while (!inFlight.isEmpty()
+                && (bytesInFlight > downToBytes || inFlight.element().result.isDone())) {
+            Batch batch = inFlight.remove();
+            bytesInFlight -= batch.bytes;
+            WriteResult result = await(batch.result);
+            if (failure == null && result.saved()) {
+                savedRows += batch.rows;
+                continue;
+            }
+            if (failure == null) {
+                failure = result.failure();
+                firstInDoubt = batch.first;
+            }
+            if (result.outcome() != WriteResult.Outcome.REFUSED) {
+                lastInDoubt = batch.last;
+            }
+        }
+    }
+
+    private void throwIfFailed() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+}

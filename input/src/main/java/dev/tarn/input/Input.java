@@ -1,0 +1,106 @@
+package dev.tarn.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.proto.Dataset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+
+/** The rows of some files, ready to be read for one dataset, in parallel and in bounded memory. */
+public final class Input {
+    private static final long HEAP_PER_THREAD = 32 << 20;
+
+    private final List<Source<Row>> sources = new ArrayList<>();
+    private final Map<Schema, String> schemas = new LinkedHashMap<>();
+
+    /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */
+    public Input(InputFiles files, Dataset dataset) {
+        Columns known = Columns.of(dataset);
+        Columns textColumns = known.types().isEmpty() ? infer(files.list(), known) : known;
+        Map<String, Schema> folderTypes = folderTypes(files.list(), known);
+        // Files of one schema share one instance of it, by which the codec knows it again.
+        Map<Schema, Schema> distinct = new HashMap<>();
+        for (InputFile file : files.list()) {
+            if (file.format().isText()) {
+                sources.add(typedText(file, textColumns).map(Row.Json::new));
+            } else {
+                Schema schema = distinct.computeIfAbsent(file.schema(known, folderTypes), first -> first);
+                schemas.putIfAbsent(schema, file.name());
+                sources.add(file.records(schema, known).map(Row.Avro::new));
+            }
+        }
+    }
+
+    /** How many receivers keep the cores busy without filling the heap. */
+    public static int threads() {
+        Runtime runtime = Runtime.getRuntime();
+        return Math.clamp(runtime.maxMemory() / HEAP_PER_THREAD, 1, runtime.availableProcessors());
+    }
+
+    /** The schemas that the rows bring, each with a file that has it. Text brings none to a dataset that has one. */
+    public Map<Schema, String> schemas() {
+        return schemas;
+    }
+
+    /**
+     * Gives each row to one of the receivers, each on a thread of its own, and returns when all rows are through or
+     * one has failed. A single receiver gets the rows in order.
+     *
+     * @param progress gets the bytes read since its last call, which add up to {@link InputFiles#bytes}
+     */
+    public void read(List<? extends Receiver<Row>> receivers, LongConsumer progress) {
+        Scan.run(sources, receivers, progress);
+    }
+
+    private static Source<JsonNode> typedText(InputFile file, Columns columns) {
+        return file.textRows(
+                columns,
+                (column, cell) -> Cells.convert(
+                        cell, columns.types().get(column), columns.keys().contains(column)));
+    }
+
+    private Columns infer(List<InputFile> files, Columns known) {
+        List<InputFile> text =
+                files.stream().filter(file -> file.format().isText()).toList();
+        List<Shape> shapes = Stream.generate(Shape::ofRows).limit(threads()).toList();
+        Scan.run(
+                text.stream()
+                        .map(file -> file.textRows(known, (column, cell) -> Cells.guess(cell)))
+                        .toList(),
+                shapes.stream().<Receiver<JsonNode>>map(shape -> shape::add).toList(),
+                bytes -> {});
+        Shape all = Shape.ofRows();
+        shapes.forEach(all::merge);
+        if (all.isEmpty()) {
+            return known;
+        }
+        Schema schema = all.rowSchema(
+                known.keys(),
+                column -> text.stream()
+                        .allMatch(file -> file.format() == Format.CSV
+                                || file.folderColumns().containsKey(column)));
+        schemas.put(schema, text.getFirst().name());
+        return known.with(schema);
+    }
+
+    private static Map<String, Schema> folderTypes(List<InputFile> files, Columns known) {
+        Shape shape = Shape.ofRows();
+        for (InputFile file : files) {
+            ObjectNode row = JsonNodeFactory.instance.objectNode();
+            file.folderColumns().forEach((column, text) -> row.set(column, Cells.guess(text)));
+            shape.add(row, Place.row(file.name(), 1));
+        }
+        Map<String, Schema> types = new HashMap<>();
+        for (Schema.Field field : shape.rowSchema(known.keys(), column -> true).getFields()) {
+            types.put(field.name(), known.types().getOrDefault(field.name(), field.schema()));
+        }
+        return types;
+    }
+}

@@ -1,0 +1,172 @@
+package dev.tarn.input;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.LogicalType.DecimalType;
+import dev.hardwood.metadata.LogicalType.IntType;
+import dev.hardwood.metadata.LogicalType.TimeType;
+import dev.hardwood.metadata.LogicalType.TimeUnit;
+import dev.hardwood.metadata.LogicalType.TimestampType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.Schema.Type;
+import org.apache.avro.util.Utf8;
+
+/** Parquet's primitive types as Avro's, without loss. */
+final class ParquetLeaves {
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final int UNSIGNED_LONG_DIGITS = 20;
+
+    private final PrimitiveNode node;
+
+    private ParquetLeaves(PrimitiveNode node) {
+        this.node = node;
+    }
+
+    static ParquetField of(PrimitiveNode node, boolean bySpark) {
+        ParquetLeaves leaf = new ParquetLeaves(node);
+        return node.type() == PhysicalType.INT96 ? leaf.int96(bySpark) : leaf.annotated();
+    }
+
+    private ParquetField annotated() {
+        return switch (node.logicalType()) {
+            case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
+                field(Schema.create(Type.STRING), value -> new Utf8(((ByteBuffer) value).array()));
+            case LogicalType.UuidType _ ->
+                field(LogicalTypes.uuid().addToSchema(Schema.create(Type.STRING)), value -> uuid((ByteBuffer) value));
+            case LogicalType.Float16Type _ ->
+                field(
+                        Schema.create(Type.FLOAT),
+                        value -> Float.float16ToFloat(littleEndian(value).getShort()));
+            case LogicalType.DateType _ -> plain(LogicalTypes.date());
+            case TimestampType type -> plain(timestamp(type));
+            case TimeType type
+            when type.unit() != TimeUnit.NANOS ->
+                plain(type.unit() == TimeUnit.MILLIS ? LogicalTypes.timeMillis() : LogicalTypes.timeMicros());
+            case DecimalType type ->
+                field(
+                        decimal(type.precision(), type.scale()),
+                        value -> value instanceof Number n ? bytes(BigInteger.valueOf(n.longValue())) : value);
+            case IntType type
+            when !type.isSigned() && type.bitWidth() == Integer.SIZE ->
+                field(Schema.create(Type.LONG), value -> Integer.toUnsignedLong((Integer) value));
+            case IntType type
+            when !type.isSigned() && type.bitWidth() == Long.SIZE ->
+                field(
+                        decimal(UNSIGNED_LONG_DIGITS, 0),
+                        value -> bytes(new BigInteger(Long.toUnsignedString((Long) value))));
+            case null, default -> field(physicalSchema(), value -> value);
+        };
+    }
+
+    /** Spark writes whole microseconds, and dates such as 9999-12-31 that a long's nanoseconds don't reach. */
+    private ParquetField int96(boolean bySpark) {
+        var type = bySpark ? LogicalTypes.timestampMicros() : LogicalTypes.timestampNanos();
+        Duration unit = (bySpark ? ChronoUnit.MICROS : ChronoUnit.NANOS).getDuration();
+        long unitsPerDay = Duration.ofDays(1).dividedBy(unit);
+        return field(type.addToSchema(Schema.create(Type.LONG)), value -> {
+            ByteBuffer bytes = littleEndian(value);
+            long nanosOfDay = bytes.getLong();
+            long day = bytes.getInt() - JULIAN_DAY_OF_EPOCH;
+            if (Math.abs(day) >= Long.MAX_VALUE / unitsPerDay || nanosOfDay % unit.toNanos() != 0) {
+                throw refuse("has an INT96 time that doesn't fit " + type.getName() + "; write the column as INT64");
+            }
+            return day * unitsPerDay + nanosOfDay / unit.toNanos();
+        });
+    }
+
+    private static org.apache.avro.LogicalType timestamp(TimestampType type) {
+        boolean utc = type.isAdjustedToUTC();
+        return switch (type.unit()) {
+            case MILLIS -> utc ? LogicalTypes.timestampMillis() : LogicalTypes.localTimestampMillis();
+            case MICROS -> utc ? LogicalTypes.timestampMicros() : LogicalTypes.localTimestampMicros();
+            case NANOS -> utc ? LogicalTypes.timestampNanos() : LogicalTypes.localTimestampNanos();
+        };
+    }
+
+    private static Schema decimal(int precision, int scale) {
+        return LogicalTypes.decimal(precision, scale).addToSchema(Schema.create(Type.BYTES));
+    }
+
+    private ParquetField plain(org.apache.avro.LogicalType type) {
+        return field(type.addToSchema(physicalSchema()), value -> value);
+    }
+
+    private ParquetField field(Schema schema, Function<Object, Object> convert) {
+        return new ParquetField(schema, batch -> {
+            IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
+            return item -> convert.apply(values.apply(item));
+        });
+    }
+
+    private Schema physicalSchema() {
+        return Schema.create(
+                switch (node.type()) {
+                    case BOOLEAN -> Type.BOOLEAN;
+                    case INT32 -> Type.INT;
+                    case INT64 -> Type.LONG;
+                    case FLOAT -> Type.FLOAT;
+                    case DOUBLE -> Type.DOUBLE;
+                    case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Type.BYTES;
+                });
+    }
+
+    private IntFunction<Object> physicalValues(ColumnReader column) {
+        return switch (node.type()) {
+            case BOOLEAN -> {
+                boolean[] values = column.getBooleans();
+                yield item -> values[item];
+            }
+            case INT32 -> {
+                int[] values = column.getInts();
+                yield item -> values[item];
+            }
+            case INT64 -> {
+                long[] values = column.getLongs();
+                yield item -> values[item];
+            }
+            case FLOAT -> {
+                float[] values = column.getFloats();
+                yield item -> values[item];
+            }
+            case DOUBLE -> {
+                double[] values = column.getDoubles();
+                yield item -> values[item];
+            }
+            case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
+                byte[] bytes = column.getBinaryValues();
+                int[] starts = column.getBinaryOffsets();
+                yield item -> ByteBuffer.wrap(Arrays.copyOfRange(bytes, starts[item], starts[item + 1]));
+            }
+        };
+    }
+
+    private static String uuid(ByteBuffer bytes) {
+        return new UUID(bytes.getLong(), bytes.getLong()).toString();
+    }
+
+    private static ByteBuffer bytes(BigInteger unscaled) {
+        return ByteBuffer.wrap(unscaled.toByteArray());
+    }
+
+    private static ByteBuffer littleEndian(Object value) {
+        return ((ByteBuffer) value).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private TarnException refuse(String cause) {
+        return new TarnException(ErrorCode.INVALID, "the column " + node.name() + " " + cause);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tarn.input;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a Parquet file in batches of columns. The library's own row reader sizes its batches without regard to the
+ * length of values, and runs out of memory on large ones.
+ */
+final class ParquetRows implements ChunkReader<GenericRecord> {
+    /** The pool of daemon threads that decodes pages. */
+    private static final HardwoodContext DECODERS = HardwoodContext.create();
+
+    private static final int MAX_BATCH_ROWS = 2048;
+
+    private final String name;
+    private final long fileBytes;
+    private final ParquetFileReader file;
+    private final ParquetField root;
+    private final long rows;
+    private final @Nullable ColumnReaders columns;
+    private long rowsRead;
+
+    ParquetRows(String name, Path path) throws IOException {
+        this.name = name;
+        fileBytes = Files.size(path);
+        file = ParquetFileReader.open(InputFile.of(path), DECODERS);
+        root = ParquetField.root(file);
+        // Some writers leave the file's own row count at 0.
+        List<RowGroup> groups = file.getFileMetaData().rowGroups();
+        rows = groups.stream().mapToLong(RowGroup::numRows).sum();
+        columns = rows == 0
+                ? null
+                : file.buildColumnReaders(ColumnProjection.all())
+                        .batchSize(batchRows(groups))
+                        .build();
+    }
+
+    static Schema schema(Path path) throws IOException {
+        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
+            return ParquetField.root(file).schema();
+        }
+    }
+
+    private static int batchRows(List<RowGroup> groups) {
+        long rowBytes = 1;
+        for (RowGroup group : groups) {
+            long bytes = group.columns().stream()
+                    .mapToLong(column -> Math.max(
+                            column.metaData().totalUncompressedSize(),
+                            column.metaData().numValues() * Long.BYTES))
+                    .sum();
+            rowBytes = Math.max(rowBytes, bytes / Math.max(1, group.numRows()));
+        }
+        return Math.clamp(CHUNK_BYTES / rowBytes, 1, MAX_BATCH_ROWS);
+    }
+
+    @Override
+    public @Nullable Chunk<GenericRecord> next() {
+        if (columns == null || !columns.nextBatch()) {
+            if (rowsRead != rows) {
+                throw new TarnException(
+                        ErrorCode.INVALID, name + " is damaged: it has " + rowsRead + " of its " + rows + " rows");
+            }
+            return null;
+        }
+        IntFunction<@Nullable Object> values = root.binder().bind(columns);
+        int count = columns.getRecordCount();
+        long first = rowsRead + 1;
+        rowsRead += count;
+        return action -> {
+            for (int i = 0; i < count; i++) {
+                int row = i;
+                action.accept(Place.row(name, first + row), () -> (GenericRecord) values.apply(row));
+            }
+        };
+    }
+
+    @Override
+    public long bytesRead() {
+        return rows == 0 ? fileBytes : (long) ((double) rowsRead / rows * fileBytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            if (columns != null) {
+                columns.close();
+            }
+        }
+    }
+}

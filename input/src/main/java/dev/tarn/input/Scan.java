@@ -1,0 +1,124 @@
+package dev.tarn.input;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over some files, with a thread for each receiver. Threads take turns to cut a chunk from an open file, and
+ * decode it on their own, so one big file keeps them all busy. With one receiver, rows arrive in order.
+ */
+final class Scan<T> {
+    /** An open Parquet file holds several decoded pages of each column. */
+    private static final long HEAP_PER_OPEN_FILE = 256 << 20;
+
+    private final Iterator<Source<T>> unopened;
+    private final Deque<OpenFile> open = new ArrayDeque<>();
+    private final long maxOpen;
+    private final LongConsumer progress;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+    private Scan(List<Source<T>> sources, int threads, LongConsumer progress) {
+        this.unopened = sources.iterator();
+        this.maxOpen = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_OPEN_FILE, 1, threads);
+        this.progress = progress;
+    }
+
+    /** Stops at the first failure, and throws it. */
+    static <T> void run(List<Source<T>> sources, List<? extends Receiver<T>> receivers, LongConsumer progress) {
+        Scan<T> scan = new Scan<>(sources, receivers.size(), progress);
+        List<Thread> threads = new ArrayList<>();
+        for (Receiver<T> receiver : receivers) {
+            threads.add(Thread.ofPlatform().name("tarn-input").daemon().start(() -> scan.work(receiver)));
+        }
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        scan.open.forEach(Scan.OpenFile::close);
+        Throwable first = scan.failure.get();
+        if (first != null) {
+            Throwables.throwIfUnchecked(first);
+        }
+    }
+
+    private void work(Receiver<T> receiver) {
+        try {
+            for (OpenFile file = nextInTurn(); file != null; file = nextInTurn()) {
+                Chunk<T> chunk = file.next();
+                if (chunk == null) {
+                    forget(file);
+                } else {
+                    chunk.decode(receiver);
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+        }
+    }
+
+    private synchronized @Nullable OpenFile nextInTurn() {
+        if (failure.get() != null) {
+            return null;
+        }
+        OpenFile file = open.size() < maxOpen && unopened.hasNext() ? new OpenFile(unopened.next()) : open.poll();
+        if (file != null) {
+            open.add(file);
+        }
+        return file;
+    }
+
+    private synchronized void forget(OpenFile file) {
+        open.remove(file);
+    }
+
+    private final class OpenFile {
+        private final Source<T> source;
+        private @Nullable ChunkReader<T> reader;
+        private long reportedBytes;
+        private boolean closed;
+
+        OpenFile(Source<T> source) {
+            this.source = source;
+        }
+
+        synchronized @Nullable Chunk<T> next() {
+            if (closed) {
+                return null;
+            }
+            try {
+                if (reader == null) {
+                    reader = source.opener().open();
+                }
+                Chunk<T> chunk = reader.next();
+                long bytes = reader.bytesRead();
+                progress.accept(bytes - reportedBytes);
+                reportedBytes = bytes;
+                if (chunk == null) {
+                    close();
+                }
+                return chunk;
+            } catch (IOException | RuntimeException e) {
+                failure.compareAndSet(null, Source.unreadable(source.name(), e));
+                close();
+                return null;
+            }
+        }
+
+        synchronized void close() {
+            try {
+                if (reader != null && !closed) {
+                    reader.close();
+                }
+            } catch (IOException | RuntimeException e) {
+                failure.compareAndSet(null, Source.unreadable(source.name(), e));
+            }
+            closed = true;
+        }
+    }
+}
