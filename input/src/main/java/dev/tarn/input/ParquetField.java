@@ -10,6 +10,7 @@ import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.AvroTypes;
 import dev.tarn.records.Types;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

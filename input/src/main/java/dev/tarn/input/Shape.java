@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.AvroTypes;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;

@@ -2,6 +2,7 @@ package dev.tarn.protocol.config;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -9,7 +10,7 @@ import java.util.List;
  *
  * @param id random, so that no disk or topic is taken for another cluster's
  */
-public record ClusterConfig(String id, List<NodeConfig> nodes) {
+public record ClusterConfig(String id, List<NodeConfig> nodes) implements Serializable {
     /** In the order of the file. */
     public List<String> regions() {
         return nodes.stream().map(NodeConfig::region).distinct().toList();

@@ -1,5 +1,7 @@
 package dev.tarn.protocol.config;
 
+import java.io.Serializable;
+
 /**
  * One process of a cluster. It may use {@link #PORTS} ports from {@code port} on.
  *
@@ -9,7 +11,8 @@ package dev.tarn.protocol.config;
  * @param dir holds its data, and nothing else
  */
 public record NodeConfig(
-        String name, Role role, String region, String zone, String host, String listen, int port, String dir) {
+        String name, Role role, String region, String zone, String host, String listen, int port, String dir)
+        implements Serializable {
 
     public static final int PORTS = 4;
 

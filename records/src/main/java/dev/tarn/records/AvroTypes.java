@@ -1,8 +1,7 @@
-package dev.tarn.input;
+package dev.tarn.records;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.records.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,21 +9,21 @@ import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 
 /** Builds the Avro types that stand for other formats' columns. */
-final class AvroTypes {
-    static final String ROW = "Row";
+public final class AvroTypes {
+    public static final String ROW = "Row";
 
     private AvroTypes() {}
 
     /** The name of a record within a field. A column's own name may not be one that Avro allows. */
-    static String nested(String parent, int field) {
+    public static String nested(String parent, int field) {
         return parent + "_" + field;
     }
 
-    static Schema nullable(Schema type) {
+    public static Schema nullable(Schema type) {
         return type.isNullable() ? type : Schema.createUnion(Schema.create(Schema.Type.NULL), type);
     }
 
-    static Schema record(String name, List<String> fields, List<Schema> types) {
+    public static Schema record(String name, List<String> fields, List<Schema> types) {
         checkDistinct(fields);
         return Types.record(
                 name,
@@ -38,7 +37,7 @@ final class AvroTypes {
                         .toList());
     }
 
-    static void checkDistinct(List<String> columns) {
+    public static void checkDistinct(List<String> columns) {
         Set<String> seen = new HashSet<>();
         for (String column : columns) {
             if (!seen.add(column)) {

@@ -1,0 +1,89 @@
+package dev.tarn.input;
+
+import static dev.tarn.input.Loaded.keyedBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderInputTest {
+    private static final Schema ROW = SchemaBuilder.record("R")
+            .fields()
+            .requiredLong("ID")
+            .requiredString("text")
+            .endRecord();
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void addsHivesFolderColumnsAndSkipsMarkers() throws IOException {
+        writeAvro("shop=7/city=a%2Fb+c/000000_0", 1);
+        writeAvro("shop=8/city=__HIVE_DEFAULT_PARTITION__/000000_0", 1);
+        writeAvro("shop=8/city=x/000000_0", 0);
+        write("shop=8/city=x/000001_0", "");
+        write("shop=8/city=x/.000000_0.crc", "junk");
+        write("_SUCCESS", "{\"committer\":\"magic\"}");
+        assertThat(Loaded.from(keyedBy("shop", "id"), dir).rows())
+                .isEqualTo(Map.of("7,0", "{'text':'t0','city':'a/b+c'}", "8,0", "{'text':'t0','city':null}"));
+    }
+
+    @Test
+    void keepsLeadingZerosInAFoldersName() throws IOException {
+        write("zip=0123/part-0.json", "{\"n\":1}");
+        write("zip=123/part-0.json", "{\"n\":2}");
+        assertThat(Loaded.from(keyedBy("zip"), dir).rows()).isEqualTo(Map.of("0123", "{'n':1}", "123", "{'n':2}"));
+    }
+
+    @Test
+    void refusesTheOutputOfAJobThatStillRuns() throws IOException {
+        write("part-0.json", "{\"id\":1}");
+        write("_temporary/0/part-1.json", "{\"id\":2}");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), dir)).hasMessageContaining("has not finished");
+    }
+
+    @Test
+    void readsEveryBlockOfAnAvroFileAndNoticesAMissingEnd() throws IOException {
+        Path file = writeAvro("rows.avro", 50_000);
+        assertThat(Loaded.from(keyedBy("id"), file).rows()).hasSize(50_000).containsEntry("49999", "{'text':'t49999'}");
+
+        byte[] whole = Files.readAllBytes(file);
+        for (int missing : new int[] {1, 100, whole.length / 2}) {
+            Files.write(file, Arrays.copyOf(whole, whole.length - missing));
+            assertThatThrownBy(() -> Loaded.from(keyedBy("id"), file)).hasMessageContaining("rows.avro");
+        }
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Path file = dir.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, text);
+    }
+
+    private Path writeAvro(String name, int rows) throws IOException {
+        Path file = write(name, "");
+        try (DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>(ROW))) {
+            out.setCodec(CodecFactory.snappyCodec()).create(ROW, file.toFile());
+            for (long id = 0; id < rows; id++) {
+                out.append(new GenericRecordBuilder(ROW)
+                        .set("ID", id)
+                        .set("text", "t" + id)
+                        .build());
+            }
+        }
+        return file;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tarn.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.avro.Schema;
+
+/** What a dataset would hold after a push of some files: each key's text, and its value as JSON. */
+record Loaded(Dataset dataset, Map<String, String> rows) {
+    static Dataset keyedBy(String... columns) {
+        return Dataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder().setName("test").addAllKeyColumns(List.of(columns)))
+                .build();
+    }
+
+    static Loaded from(Dataset before, Path path) {
+        try (InputFiles files = InputFiles.find(List.of(path))) {
+            Input input = new Input(files, before);
+            Dataset dataset = before;
+            for (Schema schema : input.schemas().keySet()) {
+                DatasetCodec codec = DatasetCodec.of(dataset);
+                if (!codec.isBytes() && codec.schemas().find(schema).isEmpty()) {
+                    dataset = dataset.toBuilder()
+                            .addSchemas(codec.schemas().evolve(schema))
+                            .build();
+                }
+            }
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            Map<String, String> rows = new ConcurrentSkipListMap<>();
+            Receiver<Row> collect = (row, place) -> {
+                String key = new String(row.key(codec), UTF_8);
+                byte[] value = row.value(codec);
+                byte[] json = Json.write(out -> codec.values().writeJson(value, out));
+                assertThat(rows.put(key, new String(json, UTF_8).replace('"', '\'')))
+                        .isNull();
+            };
+            AtomicLong progress = new AtomicLong();
+            input.read(Collections.nCopies(4, collect), progress::addAndGet);
+            assertThat(progress).hasValue(files.bytes());
+            return new Loaded(dataset, rows);
+        }
+    }
+}
