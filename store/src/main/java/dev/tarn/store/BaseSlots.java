@@ -48,7 +48,7 @@ final class BaseSlots {
     }
 
     long home(long hash) {
-        return (hash & 0xFFFFFFFFL) * count >>> 32;
+        return ((hash & 0xFFFFFFFFL) * count) >>> 32;
     }
 
     long next(long slot) {
@@ -108,6 +108,6 @@ final class BaseSlots {
     private static long guard(long slot, long place, long hash) {
         long tag = hash & 0xFFFFFFFF00000000L;
         long mixed = place * 0x9E3779B97F4A7C15L + (tag | slot) * 0xD6E8FEB86659FD93L;
-        return tag | (mixed ^ mixed >>> 32) * 0xBF58476D1CE4E5B9L >>> 32 | 1;
+        return tag | (((mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L) >>> 32) | 1;
     }
 }

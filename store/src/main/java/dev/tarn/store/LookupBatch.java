@@ -89,6 +89,7 @@ public final class LookupBatch {
             for (int i = 0; i < count; i++) {
                 sum += probes[i].touchIndexes();
             }
+            Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
             // The key that is affected fails again below.
         }
@@ -108,6 +109,7 @@ public final class LookupBatch {
                     sum += touch(probe.mapping().memory(), probe.position, Math.min(probe.size, TOUCH_BYTES));
                 }
             }
+            Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
             // The key that is affected fails again when it is read.
         }
@@ -148,13 +150,17 @@ public final class LookupBatch {
         while (probe.atEntry()) {
             try {
                 Result result = probe.stop == Stop.STREAM_ENTRY ? readStreamEntry(probe) : readBaseEntry(probe);
+                if (result == null) {
+                    probe.resume();
+                }
+                Mapping.raisePendingFault();
                 if (result != null) {
                     return result;
                 }
-                probe.resume();
             } catch (IllegalStateException _) {
                 retryIfMoved(probe);
             } catch (InternalError _) {
+                streamOffset = -1;
                 return Result.CORRUPT;
             }
         }
@@ -198,6 +204,7 @@ public final class LookupBatch {
     private static void start(Probe probe) {
         try {
             probe.start();
+            Mapping.raisePendingFault();
         } catch (IllegalStateException _) {
             probe.stop = Stop.CLOSED;
         } catch (InternalError _) {

@@ -29,10 +29,14 @@ final class Mapping implements AutoCloseable {
             libc("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final long PAGE_BYTES = pageBytes();
 
+    @SuppressWarnings("FieldCanBeFinal") // A constant would let the compiler remove the loop in raisePendingFault.
+    private static volatile int pollRounds = 2;
+
     private final Arena arena;
     private final MemorySegment memory;
 
     /** Maps {@code capacity} bytes. Those past the file's end can be read once they have been appended. */
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the mapping.
     Mapping(Path path, long capacity) {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             long size = channel.size();
@@ -44,6 +48,17 @@ final class Mapping implements AutoCloseable {
             throw Failures.io("map", path, e);
         }
         advise(0, capacity, MADV_RANDOM);
+    }
+
+    /**
+     * Compiled code runs on after a faulting access, and gets its InternalError at the next safepoint poll. This loop
+     * has such a poll, which brings the error into the caller's try block.
+     */
+    static void raisePendingFault() {
+        int round = 0;
+        while (round < pollRounds) {
+            round++;
+        }
     }
 
     MemorySegment memory() {

@@ -29,7 +29,8 @@ record SealedBase(
             Path path, FrameFile blocks, long endOffset, ImmutableSet<Long> attempts, MemorySegment slots) {
         int size =
                 FIXED_BYTES + attempts.size() * Long.BYTES + blocks.directory().encodedBytes();
-        ByteBuffer header = payload(new byte[size]);
+        byte[] frame = new byte[size];
+ByteBuffer header = payload(frame);
         header.putLong(blocks.size()).putLong(endOffset).putLong(slots.byteSize());
         header.putInt(attempts.size());
         attempts.forEach(header::putLong);
@@ -37,7 +38,7 @@ record SealedBase(
         try (FileChannel channel = FileChannel.open(path, WRITE, CREATE, TRUNCATE_EXISTING)) {
             Disk.write(
                     channel,
-                    ByteBuffer.wrap(Frame.stamp(header.array(), 0, blocks.to()).bytes()));
+                    ByteBuffer.wrap(Frame.stamp(frame, 0, blocks.to()).bytes()));
             channel.position(slotsStart(size));
             for (long at = 0; at < slots.byteSize(); at += SLICE_BYTES) {
                 long length = Math.min(SLICE_BYTES, slots.byteSize() - at);
@@ -88,7 +89,7 @@ record SealedBase(
     }
 
     /** Aligned, so that no slot straddles two cache lines. */
-    private static long slotsStart(int headerBytes) {
+    private static long slotsStart(long headerBytes) {
         return (headerBytes + BaseSlots.SLOT_BYTES - 1) & -BaseSlots.SLOT_BYTES;
     }
 }
