@@ -87,7 +87,10 @@ public final class LookupBatch {
         long sum = 0;
         try {
             for (int i = 0; i < count; i++) {
-                sum += probes[i].touchIndexes();
+                sum += probes[i].touchStreamIndex();
+            }
+            for (int i = 0; i < count; i++) {
+                sum += probes[i].touchBaseIndex();
             }
             Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
@@ -103,6 +106,13 @@ public final class LookupBatch {
     public void touch() {
         long sum = 0;
         try {
+            // One load a key comes first, so that the page walks overlap too.
+            for (int i = 0; i < count; i++) {
+                Probe probe = probes[i];
+                if (probe.atEntry()) {
+                    sum += probe.mapping().memory().get(JAVA_BYTE, probe.position);
+                }
+            }
             for (int i = 0; i < count; i++) {
                 Probe probe = probes[i];
                 if (probe.atEntry()) {

@@ -73,13 +73,19 @@ final class Probe {
         return Objects.requireNonNull(mapping);
     }
 
-    /** Pulls the key's first slots into the cache. */
-    long touchIndexes() {
+    /** Pulls the key's first stream slot into the cache. */
+    long touchStreamIndex() {
         StreamIndex index = Objects.requireNonNull(this.index);
-        long touched = index.touch(index.home(hash));
-        return base == null
-                ? touched
-                : touched + base.slots().place(base.slots().home(hash));
+        return index.touch(index.home(hash));
+    }
+
+    /** Pulls the key's first base slot into the cache, unless the stream seems to have the key. */
+    long touchBaseIndex() {
+        StreamIndex index = Objects.requireNonNull(this.index);
+        if (base == null || findFromCut(index, index.home(hash)) != StreamIndex.NONE) {
+            return 0;
+        }
+        return base.slots().place(base.slots().home(hash));
     }
 
     /** Starts the walk, on the stream's current index. */
@@ -105,11 +111,16 @@ final class Probe {
         return Objects.requireNonNull(stream).covers(cut);
     }
 
-    private void searchStream(StreamIndex index, int from) {
+    private int findFromCut(StreamIndex index, int from) {
         int found = index.find(hash, from);
         while (found != StreamIndex.NONE && index.offset(found) < cut) {
             found = index.find(hash, index.next(found));
         }
+        return found;
+    }
+
+    private void searchStream(StreamIndex index, int from) {
+        int found = findFromCut(index, from);
         // Asked after the search, since a trim during it may have removed the key.
         if (!streamCovers() || baseUnsealed) {
             stop = Stop.CLOSED;

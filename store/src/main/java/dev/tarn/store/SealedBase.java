@@ -30,15 +30,14 @@ record SealedBase(
         int size =
                 FIXED_BYTES + attempts.size() * Long.BYTES + blocks.directory().encodedBytes();
         byte[] frame = new byte[size];
-ByteBuffer header = payload(frame);
+        ByteBuffer header = payload(frame);
         header.putLong(blocks.size()).putLong(endOffset).putLong(slots.byteSize());
         header.putInt(attempts.size());
         attempts.forEach(header::putLong);
         blocks.directory().encode(header);
         try (FileChannel channel = FileChannel.open(path, WRITE, CREATE, TRUNCATE_EXISTING)) {
             Disk.write(
-                    channel,
-                    ByteBuffer.wrap(Frame.stamp(frame, 0, blocks.to()).bytes()));
+                    channel, ByteBuffer.wrap(Frame.stamp(frame, 0, blocks.to()).bytes()));
             channel.position(slotsStart(size));
             for (long at = 0; at < slots.byteSize(); at += SLICE_BYTES) {
                 long length = Math.min(SLICE_BYTES, slots.byteSize() - at);

@@ -76,7 +76,7 @@ class DamageTest {
             try (Base base = sealedBase(home.resolve("base"), keys);
                     StreamStore stream = StreamStore.open(home.resolve("stream"), 1 << 20)) {
                 IntStream.range(0, keys / 2).forEach(i -> applyPut(stream, i, baseValue(i)));
-                for (int round = 0; round < 100; round++) {
+                for (int round = 0; round < 500; round++) {
                     read(stream, base, 0, keys); // Compiled code takes a fault differently.
                 }
                 truncate(
