@@ -47,6 +47,6 @@ public final class AvroTypes {
     }
 
     private static boolean startsWithNull(Schema type) {
-        return type.isUnion() && type.getTypes().getFirst().getType() == Schema.Type.NULL;
+        return type.isUnion() && type.getTypes().get(0).getType() == Schema.Type.NULL;
     }
 }
