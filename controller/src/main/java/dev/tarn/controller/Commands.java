@@ -64,7 +64,7 @@ final class Commands {
         try {
             ready = prepare.get();
         } catch (TarnException refused) {
-            ready = log.catchUp().thenCompose(unused -> prepare.get());
+            ready = log.catchUp().thenCompose(_ -> prepare.get());
         }
         return ready.thenComposeAsync(this::append, loop);
     }
@@ -86,7 +86,7 @@ final class Commands {
                     .checkNext(create.getSchema());
         }
         return admin.create(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())
-                .thenApply(unused -> command);
+                .thenApply(_ -> command);
     }
 
     private int defaultPartitions() {
@@ -151,7 +151,7 @@ final class Commands {
                 ? admin.offsetsAt(stream, partitions, timeMs.getAsLong() - BROKER_CLOCK_SLACK_MS)
                 : admin.endOffsets(stream, partitions);
         return admin.create(Topic.batch(dataset.getId(), begin.getPushId()), partitions)
-                .thenCombine(cut, (unused, offsets) -> withCut.apply(offsets));
+                .thenCombine(cut, (_, offsets) -> withCut.apply(offsets));
     }
 
     /** Empty when the cut is the log's end. */

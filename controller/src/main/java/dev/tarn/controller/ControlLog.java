@@ -79,7 +79,7 @@ final class ControlLog {
             return;
         }
         admin.create(Topic.CONTROL, 1)
-                .thenCompose(unused -> admin.startOffsets(Topic.CONTROL, 1))
+                .thenCompose(_ -> admin.startOffsets(Topic.CONTROL, 1))
                 .thenCompose(start -> admin.endOffsets(Topic.CONTROL, 1)
                         .thenAcceptAsync(end -> read(start.getFirst(), end.getFirst()), loop))
                 .exceptionallyAsync(this::failed, loop);
@@ -117,7 +117,7 @@ final class ControlLog {
     CompletableFuture<Void> snapshot() {
         long previous = latestSnapshot;
         return append(NO_CHANGE.toBuilder().setSnapshot(state()).build())
-                .thenCompose(unused -> admin.trim(Topic.CONTROL, List.of(previous)));
+                .thenCompose(_ -> admin.trim(Topic.CONTROL, List.of(previous)));
     }
 
     private long outcome(long offset, long sentMs, boolean folded) {

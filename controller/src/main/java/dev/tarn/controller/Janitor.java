@@ -97,7 +97,7 @@ final class Janitor {
     }
 
     private void retireIfAbandoned(Topic topic, long id) {
-        if (loop.nowMs() - unknownSinceMs.computeIfAbsent(topic, unused -> loop.nowMs()) > ABANDONED_AFTER_MS) {
+        if (loop.nowMs() - unknownSinceMs.computeIfAbsent(topic, _ -> loop.nowMs()) > ABANDONED_AFTER_MS) {
             term.once(
                     new Job("retire", topic),
                     () -> term.decide(Decision.newBuilder().setRetireId(id)));

@@ -64,7 +64,7 @@ final class Membership implements Readiness {
     void follow(ClusterState state) {
         for (Server server : state.getServersMap().values()) {
             if (server.getRegion().equals(region)) {
-                members.computeIfAbsent(server.getName(), unused -> unheard(server)).recorded = server;
+                members.computeIfAbsent(server.getName(), _ -> unheard(server)).recorded = server;
             }
         }
         members.entrySet()
@@ -81,7 +81,7 @@ final class Membership implements Readiness {
     /** Returns whether the report bears on placement or readiness. */
     boolean take(ServerReport report, long nowMs) {
         String name = report.getServer().getName();
-        Member member = members.computeIfAbsent(name, unused -> new Member());
+        Member member = members.computeIfAbsent(name, _ -> new Member());
         ServerReport last = member.report;
         boolean changed = last == null || member.status != Host.Status.UP || !sameFacts(last, report);
         member.report = report;

@@ -222,7 +222,7 @@ final class RegionManager {
         planDue = starting;
         if (!appends.isEmpty()) {
             planInFlight = true;
-            CompletableFuture.allOf(appends.toArray(CompletableFuture[]::new)).whenComplete((unused, failure) -> {
+            CompletableFuture.allOf(appends.toArray(CompletableFuture[]::new)).whenComplete((_, failure) -> {
                 planInFlight = false;
                 planDue = true;
                 if (failure == null) {

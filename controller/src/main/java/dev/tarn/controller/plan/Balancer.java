@@ -40,8 +40,8 @@ final class Balancer {
         for (Line line : layout.lines) {
             line.goal.stream()
                     .filter(Node::takesReplicas)
-                    .forEach(node -> held.computeIfAbsent(node, unused -> new ArrayList<>())
-                            .add(line));
+                    .forEach(node ->
+                            held.computeIfAbsent(node, _ -> new ArrayList<>()).add(line));
         }
         Node lightest = layout.lightest();
         while (lightest != null && !held.isEmpty() && !admission.full()) {
@@ -71,8 +71,8 @@ final class Balancer {
         Node bestTarget = null;
         boolean bestSettled = false;
         for (Line line : lines) {
-            Node to = line.goal.contains(from) ? layout.bestTarget(line, from) : null;
-            if (to == null || !layout.evensOut(from, to) || line.zoneMates(to, from) > line.zoneMates(from, from)) {
+            Node to = line.goal.contains(from) ? layout.betterTarget(line, from) : null;
+            if (to == null) {
                 continue;
             }
             int gain = bestTarget == null ? 1 : layout.replicasOn(bestTarget) - layout.replicasOn(to);
@@ -96,8 +96,7 @@ final class Balancer {
     }
 
     private void move(Line line, Node from, Node to) {
-        layout.remove(line, from);
-        layout.add(line, to);
+        layout.move(line, from, to);
         if (admission.admit(line, to)) {
             line.leaving = from;
         }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * balanced by itself, and a server's total only breaks ties.
  */
 final class Layout {
+    private static final int SMALL_RING = 15;
+
     final Dataset dataset;
     final List<Line> lines = new ArrayList<>();
     private final List<Node> targets;
@@ -32,10 +34,11 @@ final class Layout {
         node.replicas++;
     }
 
-    void remove(Line line, Node node) {
-        line.goal.remove(node);
-        replicas[node.index]--;
-        node.replicas--;
+    void move(Line line, Node from, Node to) {
+        line.goal.remove(from);
+        replicas[from.index]--;
+        from.replicas--;
+        add(line, to);
     }
 
     /**
@@ -46,7 +49,9 @@ final class Layout {
     Node bestTarget(Line line, @Nullable Node replaced) {
         Node best = null;
         int bestMates = Integer.MAX_VALUE;
-        for (Node node : targets) {
+        int start = ringStart(line);
+        for (int i = 0; i < targets.size(); i++) {
+            Node node = targets.get((start + i) % targets.size());
             boolean lighter = best == null || compareLoad(node, best) < 0;
             if (lighter || bestMates > 0) {
                 int mates = line.zoneMates(node, replaced);
@@ -58,6 +63,23 @@ final class Layout {
             }
         }
         return best;
+    }
+
+    /**
+     * A ring that splits into threes would give three servers the very same partitions, so that two of them could take
+     * nothing from the third when it goes. In a small ring that costs many moves, so there each lap starts one further on.
+     */
+    private int ringStart(Line line) {
+        int size = targets.size();
+        boolean shifts = line.isNew() && size > 0 && size <= SMALL_RING && size % Planner.REPLICAS == 0;
+        return shifts ? line.partition * Planner.REPLICAS / size : 0;
+    }
+
+    /** Where the replica on {@code from} would make things more even, and crowd no zone. */
+    @Nullable
+    Node betterTarget(Line line, Node from) {
+        Node to = bestTarget(line, from);
+        return to != null && evensOut(from, to) && line.zoneMates(to, from) <= line.zoneMates(from, from) ? to : null;
     }
 
     @Nullable

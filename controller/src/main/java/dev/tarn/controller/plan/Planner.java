@@ -29,6 +29,8 @@ public final class Planner {
     private final List<Layout> layouts = new ArrayList<>();
     private final Admission admission;
 
+    private record Copy(Line line, Node target) {}
+
     private Planner(List<Host> hosts, RebuildBudget budget) {
         admission = new Admission(budget);
         Map<String, List<Host>> byZone = hosts.stream()
@@ -84,15 +86,18 @@ public final class Planner {
 
     /** Gives each partition its replicas, the most endangered first. */
     private void fillLines() {
+        List<Copy> copies = new ArrayList<>();
         layouts.stream()
                 .flatMap(layout -> layout.lines.stream())
                 .filter(line -> line.goal.size() < REPLICAS)
                 .sorted(Comparator.comparingInt(Line::servingCount))
                 .toList()
-                .forEach(this::fill);
+                .forEach(line -> fill(line, copies));
+        copies.replaceAll(Planner::reconsider);
+        copies.forEach(copy -> admission.admit(copy.line(), copy.target()));
     }
 
-    private void fill(Line line) {
+    private static void fill(Line line, List<Copy> copies) {
         while (line.goal.size() < REPLICAS) {
             Node target = line.layout.bestTarget(line, null);
             if (target == null) {
@@ -102,9 +107,20 @@ public final class Planner {
             if (line.isNew()) {
                 line.replicas.add(target);
             } else {
-                admission.admit(line, target);
+                copies.add(new Copy(line, target));
             }
         }
+    }
+
+    /** Later partitions may have had no choice but the same target. Changing it now saves a move afterwards. */
+    private static Copy reconsider(Copy copy) {
+        Line line = copy.line();
+        Node other = line.layout.betterTarget(line, copy.target());
+        if (other == null) {
+            return copy;
+        }
+        line.layout.move(line, copy.target(), other);
+        return new Copy(line, other);
     }
 
     private void balance() {

@@ -1,0 +1,389 @@
+package dev.tarn.controller;
+
+import static dev.tarn.controller.FakeCluster.DATASET_ID;
+import static dev.tarn.controller.FakeCluster.REGIONS;
+import static dev.tarn.controller.FakeCluster.command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.log.Topic;
+import dev.tarn.log.memory.MemoryConnection;
+import dev.tarn.proto.AbortCause;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.SetDrained;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.States;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Times here are the virtual loop's, so they don't depend on the machine. */
+class ControllerTest {
+    private static final int PARTITIONS = 12;
+    private static final Topic STREAM = Topic.stream(DATASET_ID);
+    private static final String ID = "{'name':'id','type':'long'}";
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final VirtualLoop loop = cluster.loop;
+
+    @BeforeEach
+    void createDataset() {
+        long offset = cluster.run(command()
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSpec(DatasetSpec.newBuilder().addKeyColumns("id"))));
+        loop.runUntil(500, () -> States.served(cluster.state(), DATASET_ID, offset));
+    }
+
+    @Test
+    void swapsAndRollsBackPromptly() {
+        assertThat(cluster.dataset().getSpec().getPartitions()).isEqualTo(PARTITIONS);
+        push(1);
+        awaitVersion(1, 500);
+        push(2);
+        awaitVersion(2, 500);
+        cluster.run(command().setRollBackFrom(2));
+        awaitVersion(3, 300);
+        assertThat(States.currentVersion(cluster.dataset()).getPushId()).isEqualTo(1);
+    }
+
+    @Test
+    void anIdleClusterAppendsOnlyHeartbeats() {
+        loop.runFor(3000);
+        ClusterState before = cluster.state();
+        loop.runFor(10_000);
+        assertThat(cluster.state().getNextOffset() - before.getNextOffset())
+                .isEqualTo(cluster.state().getHeartbeats() - before.getHeartbeats())
+                .isEqualTo(60);
+        cluster.servers
+                .values()
+                .forEach(server -> assertThat(
+                                loop.nowMs() - server.follower.freshness().asOfMs())
+                        .isBetween(0L, 1200L));
+    }
+
+    @Test
+    void resolvesACutByTimeLessASecond() {
+        cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
+        write();
+        loop.runFor(5000);
+        write();
+        loop.runFor(500);
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setTimeMs(cluster.wallMs())));
+        begin(2);
+        assertThat(pushed(1).getCut(0)).isEqualTo(1);
+        assertThat(pushed(2).getCut(0)).isEqualTo(2);
+    }
+
+    @Test
+    void aRefusedPushLeavesNoTopic() {
+        cluster.run(command().setOpenStream(Nothing.getDefaultInstance()));
+        loop.runFor(1000);
+        BeginPush begin = BeginPush.newBuilder().setPushId(1).build();
+        refused(command().setBeginPush(begin), "--as-of");
+        refused(command().setBeginPush(begin.toBuilder().setTimeMs(cluster.wallMs() + 3_600_000)), "and now");
+        refused(command().setBeginPush(begin.toBuilder().setTimeMs(0).setExpectedBytes(2L << 30)), "have room for");
+        assertThat(topics()).containsExactlyInAnyOrder(Topic.CONTROL, STREAM);
+    }
+
+    @Test
+    void checksSchemasEvenWhenTheyRace() {
+        refused(command().setAddSchema(schema("{'name':'other','type':'long'}")), "id");
+        cluster.run(command().setAddSchema(schema(ID)));
+        CompletableFuture<Reply> text = cluster.send(
+                "east-c0", command().setAddSchema(schema(ID + ",{'name':'score','type':'string','default':''}")));
+        CompletableFuture<Reply> flag = cluster.send(
+                "west-c0", command().setAddSchema(schema(ID + ",{'name':'score','type':'boolean','default':false}")));
+        cluster.join(text);
+        assertThatThrownBy(() -> cluster.join(flag)).hasMessageContaining("score");
+        assertThat(cluster.dataset().getSchemasCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aStandbyTakesOverAndTheWokenControllerBlamesNoServer() {
+        List<Placement> before = cluster.lines("east");
+        cluster.paused.add("east-c0");
+        loop.runUntil(4000, cluster.controllers.get("east-c1")::active);
+        loop.runFor(40_000);
+        cluster.paused.clear();
+        push(1);
+        awaitVersion(1, 1000);
+        assertThat(cluster.controllers.get("east-c0").active()).isFalse();
+        assertThat(cluster.state().getRegionsOrThrow("east").getTerm()).isEqualTo(2);
+        assertThat(cluster.lines("east")).isEqualTo(before);
+    }
+
+    @Test
+    void aPausedControllerWithoutAStandbyAssumesNothing() {
+        cluster.controllers.get("east-c1").close();
+        cluster.paused.add("east-c0");
+        loop.runFor(40_000);
+        assertThat(States.healthy(cluster.state(), "east")).isFalse();
+        cluster.paused.clear();
+        for (int i = 0; i < 300; i++) {
+            loop.runFor(10);
+            assertThat(cluster.state().getServersMap().values()).allMatch(Server::getUp);
+        }
+        assertThat(States.healthy(cluster.state(), "east")).isTrue();
+    }
+
+    @Test
+    void aSilentServerLosesItsLeadAndLaterItsReplicas() {
+        cluster.paused.add("east-s0");
+        loop.runUntil(
+                2500,
+                () -> cluster.lines("east").stream()
+                        .noneMatch(line -> line.getReplicas(0).equals("east-s0")));
+        push(1);
+        awaitVersion(1, 500);
+        loop.runFor(25_000);
+        assertThat(replicasOn("east-s0")).isEqualTo(9);
+        loop.runUntil(8000, () -> replicasOn("east-s0") == 0);
+        cluster.run(command().setRemoveServer("east-s0"));
+        loop.runFor(1000);
+        assertThat(cluster.state().containsServers("east-s0")).isFalse();
+        cluster.paused.clear();
+        loop.runUntil(5000, () -> replicasOn("east-s0") == 9);
+    }
+
+    @Test
+    void aDrainedServerIsEmptied() {
+        cluster.run(command()
+                .setDrainServer(SetDrained.newBuilder().setName("west-s2").setDrained(true)));
+        loop.runUntil(3000, () -> replicasOn("west-s2") == 0);
+        assertThat(cluster.lines("west")).allMatch(line -> line.getReplicasCount() == 3);
+    }
+
+    @Test
+    void nothingMovesInADrainedRegionOrAMassOutageAndNeitherBlocksAPush() {
+        cluster.run(
+                command().setDrainRegion(SetDrained.newBuilder().setName("west").setDrained(true)));
+        cluster.paused.addAll(List.of("west-s0", "east-s0", "east-s1"));
+        loop.runFor(90_000);
+        assertThat(List.of("west-s0", "east-s0", "east-s1")).allMatch(server -> replicasOn(server) == 9);
+        assertThat(States.healthyRegions(cluster.state())).containsExactly("central");
+        push(1);
+        awaitVersion(1, 1000);
+    }
+
+    @Test
+    void oneLostRegionDoesNotBlockAPushButTwoDo() {
+        cluster.pauseRegion("west");
+        cluster.paused.addAll(List.of("east-s1", "central-s2"));
+        push(1);
+        awaitVersion(1, 7000);
+        cluster.pauseRegion("east");
+        push(2);
+        loop.runFor(30_000);
+        assertThat(pushed(2).getStage()).isEqualTo(Push.Stage.SEALED);
+        cluster.paused.clear();
+        awaitVersion(2, 5000);
+    }
+
+    @Test
+    void aSlowReplicaDelaysActivationOnlyBriefly() {
+        cluster.servers.get("east-s0").buildsBases = false;
+        push(1);
+        loop.runFor(2000);
+        assertThat(pushed(1).getStage()).isEqualTo(Push.Stage.SEALED);
+        awaitVersion(1, 2500);
+        cluster.servers.get("east-s1").buildsBases = false;
+        push(2);
+        loop.runFor(20_000);
+        assertThat(pushed(2).getStage()).isEqualTo(Push.Stage.SEALED);
+    }
+
+    @Test
+    void abortsFailedAndAbandonedPushesAndDeletesTheirTopics() {
+        List.of(1L, 2L, 3L).forEach(this::begin);
+        PushFailure failure = PushFailure.newBuilder()
+                .setMessage("duplicate")
+                .setDuplicateKey(ByteString.copyFromUtf8("17"))
+                .build();
+        cluster.servers.get("west-s1").failure = AbortCause.newBuilder()
+                .setDatasetId(DATASET_ID)
+                .setPushId(1)
+                .setFailure(failure)
+                .build();
+        for (int i = 0; i < 15; i++) {
+            loop.runFor(States.TOUCH_PUSH_MS);
+            cluster.run(command().setTouchPush(3));
+        }
+        assertThat(pushed(1).getFailure()).isEqualTo(failure);
+        refused(command().setTouchPush(2), "silent");
+        assertThat(topics()).containsExactlyInAnyOrder(Topic.CONTROL, STREAM, Topic.batch(DATASET_ID, 3));
+    }
+
+    @Test
+    void anOutageOfTheLogAbortsNoPush() {
+        begin(1);
+        cluster.connections.values().forEach(connection -> connection.setFault(MemoryConnection.Fault.CUT_OFF));
+        loop.runFor(90_000);
+        cluster.connections.values().forEach(connection -> connection.setFault(MemoryConnection.Fault.NONE));
+        loop.runFor(10_000);
+        seal(1);
+        awaitVersion(1, 1000);
+    }
+
+    @Test
+    void trimsTheStreamToTheOldestKeptCutAndDeletesADeletedDataset() {
+        for (long push = 1; push <= 3; push++) {
+            write();
+            push(push);
+            awaitVersion(push, 500);
+        }
+        loop.runFor(6000);
+        assertThat(cluster.join(cluster.admin.startOffsets(STREAM, PARTITIONS)).getFirst())
+                .isEqualTo(2);
+        assertThat(topics())
+                .containsExactlyInAnyOrder(
+                        Topic.CONTROL, STREAM, Topic.batch(DATASET_ID, 2), Topic.batch(DATASET_ID, 3));
+        cluster.run(command().setDeleteDataset(Nothing.getDefaultInstance()));
+        loop.runFor(6000);
+        assertThat(topics()).containsExactly(Topic.CONTROL);
+    }
+
+    @Test
+    void aTopicIsNeverDeletedUnderAPushThatASlowControllerBegins() {
+        CompletableFuture<Reply> begun = cluster.controllers
+                .get("west-c1")
+                .handle(Call.newBuilder()
+                        .setCommand(
+                                command().setBeginPush(BeginPush.newBuilder().setPushId(9)))
+                        .build());
+        loop.runFor(1);
+        cluster.paused.add("west-c1");
+        loop.runFor(60_000);
+        assertThat(topics()).contains(Topic.batch(DATASET_ID, 9));
+        loop.runFor(90_000);
+        assertThat(topics()).doesNotContain(Topic.batch(DATASET_ID, 9));
+        cluster.paused.clear();
+        assertThatThrownBy(() -> cluster.join(begun)).hasMessageContaining("start again");
+    }
+
+    @Test
+    void everyoneRecoversFromASnapshotOfTheTrimmedControlLog() {
+        push(1);
+        cluster.paused.addAll(List.of("west-c1", "west-s0"));
+        cluster.admin.append(Topic.CONTROL, 0, new byte[] {-1, -1});
+        loop.runFor(25 * 60_000);
+        assertThat(cluster.join(cluster.admin.startOffsets(Topic.CONTROL, 1)).getFirst())
+                .isPositive();
+        cluster.paused.clear();
+        REGIONS.forEach(region -> cluster.startController(region + "-c0"));
+        loop.runUntil(3000, () -> cluster.controllers.values().stream().allMatch(Controller::ready));
+        push(2);
+        awaitVersion(2, 5000);
+        loop.runFor(5000);
+        cluster.controllers
+                .values()
+                .forEach(controller -> assertThat(controller.state().getDatasetsMap())
+                        .isEqualTo(cluster.state().getDatasetsMap()));
+        assertThat(cluster.servers.get("west-s0").follower.state().getDatasetsMap())
+                .isEqualTo(cluster.state().getDatasetsMap());
+    }
+
+    @Test
+    void stopsAtARecordOfANewerFormat() {
+        cluster.admin.append(
+                Topic.CONTROL,
+                0,
+                ControlRecord.newBuilder()
+                        .setFormat(ControlFold.FORMAT + 1)
+                        .build()
+                        .toByteArray());
+        loop.runFor(1000);
+        assertThat(cluster.controllers.values()).noneMatch(Controller::ready).noneMatch(Controller::active);
+    }
+
+    @Test
+    void aFollowerLeavesStaleSourcesAndItsLagGrowsWhenAllAreStale() {
+        StateFollower follower = cluster.servers.get("east-s0").follower;
+        List.of("east-c0", "east-c1")
+                .forEach(name -> cluster.connections.get(name).setFault(MemoryConnection.Fault.CUT_OFF));
+        loop.runFor(8000);
+        assertThat(loop.nowMs() - follower.freshness().asOfMs()).isLessThan(1500);
+        cluster.connections.values().forEach(connection -> connection.setFault(MemoryConnection.Fault.CUT_OFF));
+        long cutMs = loop.nowMs();
+        long offset = follower.state().getNextOffset();
+        for (int i = 0; i < 100; i++) {
+            loop.runFor(100);
+            assertThat(follower.state().getNextOffset()).isGreaterThanOrEqualTo(offset);
+            offset = follower.state().getNextOffset();
+        }
+        assertThat(follower.freshness().asOfMs()).isLessThanOrEqualTo(cutMs);
+    }
+
+    private void begin(long id) {
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(id).setNow(Nothing.getDefaultInstance())));
+    }
+
+    private void seal(long id) {
+        Manifest.Builder manifest = Manifest.newBuilder()
+                .addAllPartitions(Collections.nCopies(
+                        PARTITIONS, PartitionManifest.newBuilder().setKeys(10).build()));
+        cluster.run(command().setSealPush(SealPush.newBuilder().setPushId(id).setManifest(manifest)));
+    }
+
+    private void push(long id) {
+        begin(id);
+        seal(id);
+    }
+
+    private Push pushed(long id) {
+        return States.push(cluster.dataset(), id).orElseThrow();
+    }
+
+    private void write() {
+        cluster.join(cluster.admin.append(STREAM, 0, new byte[1]));
+    }
+
+    private void awaitVersion(long number, long limitMs) {
+        loop.runUntil(
+                limitMs,
+                () -> States.version(cluster.dataset(), number)
+                        .filter(version -> States.served(cluster.state(), DATASET_ID, version.getActivatedOffset() + 1))
+                        .isPresent());
+    }
+
+    private void refused(Command.Builder command, String reason) {
+        assertThatThrownBy(() -> cluster.run(command))
+                .isInstanceOf(TarnException.class)
+                .hasMessageContaining(reason);
+    }
+
+    private long replicasOn(String server) {
+        return REGIONS.stream()
+                .flatMap(region -> cluster.lines(region).stream())
+                .filter(line -> line.getReplicasList().contains(server))
+                .count();
+    }
+
+    private Set<Topic> topics() {
+        return cluster.join(cluster.admin.topics());
+    }
+
+    private static String schema(String fields) {
+        return ("{'type':'record','name':'Row','fields':[" + fields + "]}").replace('\'', '"');
+    }
+}

@@ -1,0 +1,205 @@
+package dev.tarn.controller.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.Place;
+import dev.tarn.proto.Placement;
+import dev.tarn.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlannerTest {
+    private static final List<Host.Status> STATUSES =
+            List.of(Host.Status.UP, Host.Status.UP, Host.Status.UP, Host.Status.DOWN, Host.Status.GONE);
+
+    @ParameterizedTest
+    @CsvSource({"1,1,12", "2,2,12", "3,3,12", "4,4,12", "4,1,12", "7,7,21", "12,3,36", "40,40,120", "30,3,100"})
+    void placesEvenlyWithoutCopying(int servers, int zones, int partitions) {
+        PlannedRegion region = new PlannedRegion(servers, zones, partitions).settle();
+        assertThat(region.copies).isZero();
+        assertThat(region.placements())
+                .hasSize(partitions)
+                .allMatch(line -> line.getReplicasCount() == Math.min(3, servers));
+        assertThat(region.spread(region.replicas())).isLessThanOrEqualTo(1);
+        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(1);
+        assertZonesApart(region);
+    }
+
+    @Test
+    void partitionsShareReplicaSets() {
+        PlannedRegion region = new PlannedRegion(30, 3, 90).settle();
+        assertThat(region.placements().stream()
+                        .map(line -> Set.copyOf(line.getReplicasList()))
+                        .distinct())
+                .hasSize(10);
+    }
+
+    @Test
+    void smallDatasetsSpreadOverAllServers() {
+        PlannedRegion region = new PlannedRegion(12, 3, 1, 1, 1, 1, 2, 2, 2, 2).settle();
+        assertThat(region.spread(region.replicas())).isZero();
+        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aShortOutageMovesOnlyLeaders() {
+        PlannedRegion region = new PlannedRegion(4, 4, 12).settle();
+        region.set("s1", Host.Status.DOWN, false);
+        assertThat(region.settle().copies).isZero();
+        assertThat(region.leaders()).doesNotContainKey("s1");
+        region.set("s1", Host.Status.UP, false);
+        region.notServing.add("s1");
+        assertThat(region.settle().leaders()).doesNotContainKey("s1");
+        region.notServing.clear();
+        assertThat(region.settle().copies).isZero();
+        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void theMostEndangeredPartitionIsRebuiltFirst() {
+        PlannedRegion region = new PlannedRegion(7, 7, 21).settle();
+        region.budget = new RebuildBudget(1, 1, 1);
+        List<String> lost = region.placements().get(5).getReplicasList().subList(0, 2);
+        lost.forEach(name -> region.set(name, Host.Status.GONE, false));
+        region.step();
+        assertThat(region.placements())
+                .filteredOn(line -> line.getJoiningCount() > 0)
+                .singleElement()
+                .matches(line -> line.getReplicasList().containsAll(lost));
+    }
+
+    @Test
+    void aServerThatReturnsCancelsItsReplacement() {
+        PlannedRegion region = new PlannedRegion(4, 4, 12).settle();
+        Map<String, Long> before = region.replicas();
+        region.rebuildsFinish = false;
+        region.set("s0", Host.Status.GONE, false);
+        assertThat(region.settle().copies).isPositive();
+        region.set("s0", Host.Status.UP, false);
+        assertThat(region.settle().placements()).allMatch(line -> line.getJoiningCount() == 0);
+        assertThat(region.replicas()).isEqualTo(before);
+    }
+
+    @Test
+    void aDrainedServerKeepsWhatHasNowhereToGo() {
+        PlannedRegion region = new PlannedRegion(3, 3, 12).settle();
+        region.set("s0", Host.Status.UP, true);
+        assertThat(region.settle().replicas()).containsEntry("s0", 12L);
+        assertThat(region.leaders()).doesNotContainKey("s0");
+    }
+
+    @Test
+    void growingAndShrinkingMoveLittleMoreThanTheMinimum() {
+        double worst = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            int servers = 4 + random.nextInt(30);
+            int zones = new int[] {1, 3, 1000}[random.nextInt(3)];
+            PlannedRegion region = new PlannedRegion(
+                            servers,
+                            zones,
+                            random.ints(1 + random.nextInt(3), 2 * servers, 6 * servers)
+                                    .toArray())
+                    .settle();
+            for (int change = 0; change < 3; change++) {
+                Map<String, Long> before = region.replicas();
+                if (random.nextBoolean() || before.size() < 8) {
+                    region.addServers(1 + random.nextInt(servers));
+                } else {
+                    boolean drain = random.nextBoolean();
+                    random.ints(2, 0, servers)
+                            .forEach(i -> region.set("s" + i, drain ? Host.Status.UP : Host.Status.GONE, drain));
+                }
+                long minimum = region.settle().replicas().entrySet().stream()
+                        .mapToLong(after -> Math.max(0, after.getValue() - before.getOrDefault(after.getKey(), 0L)))
+                        .sum();
+                worst = Math.max(worst, region.copies / (double) Math.max(1, minimum));
+                assertThat((double) region.copies).as("seed " + seed).isLessThanOrEqualTo(1.2 * minimum);
+                assertZonesApart(region);
+                if (zones != 3) {
+                    assertThat(region.spread(region.replicas()))
+                            .as("seed " + seed)
+                            .isLessThanOrEqualTo(2);
+                }
+            }
+        }
+        System.out.printf("Worst ratio of copies to the minimum: %.2f%n", worst);
+    }
+
+    @Test
+    void anyRunOfFaultsEndsInAFullPlacement() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            int servers = 3 + random.nextInt(12);
+            PlannedRegion region =
+                    new PlannedRegion(servers, 1 + random.nextInt(5), 1 + random.nextInt(30), 5).settle();
+            for (int step = 0; step < 40; step++) {
+                region.set(
+                        "s" + random.nextInt(servers),
+                        STATUSES.get(random.nextInt(STATUSES.size())),
+                        random.nextInt(8) == 0);
+                region.rebuildsFinish = random.nextBoolean();
+                assertThat(region.plan()).isEqualTo(region.plan());
+                region.step();
+            }
+            region.rebuildsFinish = true;
+            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, Host.Status.UP, false));
+            assertThat(region.settle().placements())
+                    .allMatch(line -> line.getReplicasCount() == 3
+                            && line.getJoiningCount() == 0
+                            && line.getLeaving().isEmpty());
+            assertZonesApart(region);
+        }
+    }
+
+    @Test
+    void plansAFullSizeRegion() {
+        int[] partitions =
+                IntStream.rangeClosed(0, 200).map(i -> i == 0 ? 8192 : 12).toArray();
+        PlannedRegion region = new PlannedRegion(1500, 3, partitions);
+        time("First placement", region);
+        time("No change", region.settle());
+        List<String> lost = new Random(1)
+                .ints(0, 1500)
+                .distinct()
+                .limit(150)
+                .mapToObj(i -> "s" + i)
+                .toList();
+        long held = lost.stream().mapToLong(region.replicas()::get).sum();
+        lost.forEach(name -> region.set(name, Host.Status.GONE, false));
+        time("150 servers lost", region);
+        assertThat(region.settle().replicas().keySet()).doesNotContainAnyElementsOf(lost);
+        System.out.println("Copies: " + region.copies + " for " + held + " lost replicas");
+        assertThat((double) region.copies).isLessThanOrEqualTo(1.2 * held);
+        time("No change, uneven zones", region);
+        assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(4);
+    }
+
+    private static void time(String what, PlannedRegion region) {
+        long start = System.nanoTime();
+        List<Place> places = region.plan();
+        System.out.printf("%s: %d ms%n", what, (System.nanoTime() - start) / 1_000_000);
+        assertThat(places).allMatch(place -> place.getSerializedSize() < Limits.LOG_RECORD_BYTES);
+    }
+
+    private static void assertZonesApart(PlannedRegion region) {
+        long zones = region.hosts.values().stream()
+                .filter(host -> host.status() == Host.Status.UP && !host.drained())
+                .map(Host::zone)
+                .distinct()
+                .count();
+        for (Placement line : region.placements()) {
+            assertThat(line.getReplicasList().stream()
+                            .map(name -> region.hosts.get(name).zone())
+                            .distinct()
+                            .count())
+                    .isEqualTo(Math.min(zones, line.getReplicasCount()));
+        }
+    }
+}

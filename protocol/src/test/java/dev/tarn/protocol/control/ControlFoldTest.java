@@ -1,0 +1,327 @@
+package dev.tarn.protocol.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.Activate;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClaimRegion;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Decision;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.SetDrained;
+import dev.tarn.proto.Version;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ControlFoldTest {
+    private static final List<String> REGIONS = List.of("east", "central", "west");
+    private static final Nothing NOTHING = Nothing.getDefaultInstance();
+
+    private ClusterState state;
+
+    @BeforeEach
+    void start() {
+        start(REGIONS);
+    }
+
+    private void start(List<String> regions) {
+        state = ControlFold.EMPTY;
+        regions.forEach(region -> fold(claim(region, 1, regions)));
+        run(create("people", 7));
+    }
+
+    @Test
+    void numbersAreGivenAtActivationAndAnOvertakenPushIsAborted() {
+        run(begin(1, 100, 10));
+        run(begin(2, 200, 20));
+        run(begin(3, 300, 30));
+        finish(2);
+        assertThat(current().getNumber()).isEqualTo(1);
+        assertThatThrownBy(() -> run(seal(1, 1000))).hasMessageContaining("Version 1 overtook it");
+        finish(3);
+        assertThat(dataset().getVersionsList()).extracting(Version::getPushId).containsExactly(2L, 3L);
+        assertThat(dataset().getTrimList()).containsExactly(20L, 20L);
+        assertThatThrownBy(() -> run(begin(4, 299, 40))).hasMessageContaining("before version 2");
+    }
+
+    @Test
+    void aRollbackIsANewNumberAndASecondOneIsRefused() {
+        run(begin(1, 100, 10));
+        finish(1);
+        assertThatThrownBy(() -> run(command().setRollBackFrom(1))).hasMessageContaining("no earlier push");
+        run(begin(2, 200, 20));
+        finish(2);
+        run(command().setRollBackFrom(2));
+        run(command().setRollBackFrom(2));
+        assertThat(current().getNumber()).isEqualTo(3);
+        assertThat(current().getCutList()).containsExactly(10L, 10L);
+        assertThat(current().getMinPositionList()).containsExactly(20L, 20L);
+        assertThatThrownBy(() -> run(command().setRollBackFrom(3))).hasMessageContaining("already a rollback");
+        run(begin(3, 150, 15));
+        finish(3);
+        run(command().setRollBackFrom(4));
+        assertThat(current().getPushId()).isEqualTo(1);
+    }
+
+    @Test
+    void anAsOfTimeIsNeverGuessedOnceWritesAreStreamed() {
+        Command.Builder unsaid = begin(1, 500, 4);
+        unsaid.getBeginPushBuilder().clearAsOf();
+        run(unsaid);
+        run(command().setOpenStream(NOTHING));
+        finish(1);
+        assertThat(current().getCutList()).containsExactly(4L, 4L);
+        unsaid.getBeginPushBuilder().setPushId(2);
+        assertThatThrownBy(() -> run(unsaid)).hasMessageContaining("--as-of");
+
+        run(begin(3, 100, 0));
+        finish(3);
+        assertThat(current().getCutList()).containsExactly(4L, 4L);
+    }
+
+    @Test
+    void activationNeedsEveryHealthyRegionAndTwo() {
+        run(begin(1, 100, 10));
+        run(seal(1, 1000));
+        heartbeat("east", 1L);
+        heartbeat("central", 1L);
+        assertThatThrownBy(() -> activate(1)).hasMessageContaining("not ready");
+        IntStream.range(0, 30).forEach(i -> heartbeat("east", 1L));
+        assertThat(States.healthyRegions(state)).containsExactly("east");
+        assertThatThrownBy(() -> activate(1)).hasMessageContaining("not ready");
+        assertThatThrownBy(() -> run(command()
+                        .setDrainRegion(SetDrained.newBuilder().setName("east").setDrained(true))))
+                .hasMessageContaining("no other region");
+        heartbeat("central", 1L);
+        activate(1);
+    }
+
+    @Test
+    void aOneRegionClusterActivatesAlone() {
+        start(List.of("east"));
+        run(begin(1, 100, 10));
+        finish(1);
+        assertThat(current().getNumber()).isEqualTo(1);
+    }
+
+    @Test
+    void aSuspectPushNeedsConfirmingAndAHeldOneReleasing() {
+        run(begin(1, 100, 10));
+        finish(1);
+        run(begin(2, 200, 20));
+        for (long keys : List.of(0L, 499L, 4001L)) {
+            assertThatThrownBy(() -> run(seal(2, keys))).hasMessageContaining("confirm it");
+        }
+        Command.Builder seal = seal(2, 0);
+        seal.getSealPushBuilder().setConfirmed(true).setHold(true);
+        run(seal);
+        REGIONS.forEach(region -> heartbeat(region, 2L));
+        assertThatThrownBy(() -> activate(2)).hasMessageContaining("not ready");
+        run(command().setReleasePush(2));
+        run(seal);
+        activate(2);
+    }
+
+    @Test
+    void aDeposedControllerChangesNothing() {
+        fold(claim("east", 2, REGIONS));
+        assertThatThrownBy(() -> heartbeat("east")).hasMessageContaining("is over");
+        assertThatThrownBy(() -> fold(claim("east", 2, REGIONS))).hasMessageContaining("first");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "..", "a:b", "a/b", "a b", "-a", "é"})
+    void refusesBadNames(String name) {
+        assertThatThrownBy(() -> run(create(name, 8))).hasMessageContaining("can't name a dataset");
+    }
+
+    @Test
+    void aLateCommandNeverTouchesANewerDatasetOfTheSameName() {
+        assertThatThrownBy(() -> run(create("people", 8))).hasMessageContaining("already exists");
+        run(command().setDeleteDataset(NOTHING));
+        assertThatThrownBy(() -> run(create("people", 7))).hasMessageContaining("used before");
+        run(create("people", 8));
+        run(command().setDeleteDataset(NOTHING));
+        assertThatThrownBy(() -> run(command().setOpenStream(NOTHING))).hasMessageContaining("was deleted");
+        assertThat(dataset().getId()).isEqualTo(8);
+    }
+
+    @Test
+    void randomHistoriesKeepTheRulesAndEveryRecordIsIdempotent() {
+        long versions = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            start();
+            Random random = new Random(seed);
+            for (int step = 0; step < 400; step++) {
+                ControlRecord record = randomRecord(random, step);
+                Dataset before = dataset();
+                state = ControlFold.apply(state, state.getNextOffset(), record).state();
+                checkStep(before, dataset());
+                Dataset twice = ControlFold.apply(state, state.getNextOffset(), record)
+                        .state()
+                        .getDatasetsOrThrow("people");
+                assertThat(untouched(twice)).isEqualTo(untouched(dataset()));
+            }
+            versions += current().getNumber();
+        }
+        assertThat(versions).isGreaterThan(1000);
+    }
+
+    private ControlRecord randomRecord(Random random, int step) {
+        List<Long> running = dataset().getPushesList().stream()
+                .filter(States::running)
+                .map(Push::getId)
+                .toList();
+        long push = running.isEmpty() ? 1 : running.get(random.nextInt(running.size()));
+        return switch (random.nextInt(12)) {
+            case 0, 1 ->
+                ControlFold.record(begin(100 + step, step - random.nextInt(40), Math.max(0, step - random.nextInt(40)))
+                        .build());
+            case 2, 3 -> ControlFold.record(seal(push, 1000).build());
+            case 4 ->
+                ControlFold.record(command()
+                        .setAbortPush(AbortPush.newBuilder().setPushId(push))
+                        .build());
+            case 5 ->
+                ControlFold.record(command()
+                        .setRollBackFrom(current().getNumber() - random.nextInt(2))
+                        .build());
+            case 6, 7 -> activation(push);
+            default ->
+                decision(
+                        REGIONS.get(random.nextInt(3)),
+                        Decision.newBuilder()
+                                .setHeartbeat(RegionProgress.newBuilder().addAllReadyPushes(running)));
+        };
+    }
+
+    private static void checkStep(Dataset before, Dataset after) {
+        Version was = States.currentVersion(before);
+        Version now = States.currentVersion(after);
+        assertThat(after.getTrim(0)).isGreaterThanOrEqualTo(before.getTrim(0));
+        assertThat(after.getVersionsList()).allMatch(version -> version.getCut(0) >= after.getTrim(0));
+        assertThat(States.neededPushes(after)).allMatch(push -> push.getCut(0) >= after.getTrim(0));
+        assertThat(after.getPushesCount() - States.neededPushes(after).size()).isLessThanOrEqualTo(8);
+        if (!now.equals(was)) {
+            assertThat(now.getNumber()).isEqualTo(was.getNumber() + 1);
+            assertThat(after.getVersionsList()).containsExactly(was, now);
+            assertThat(now.getMinPosition(0)).isEqualTo(Math.max(was.getMinPosition(0), now.getCut(0)));
+            assertThat(States.push(after, now.getPushId()).orElseThrow().hasManifest())
+                    .isTrue();
+            assertThat(
+                            now.getRollback()
+                                    ? !was.getRollback()
+                                    : now.getCut(0) >= was.getCut(0) && now.getAsOfMs() >= was.getAsOfMs())
+                    .isTrue();
+        }
+    }
+
+    private static Dataset untouched(Dataset dataset) {
+        Dataset.Builder copy = dataset.toBuilder();
+        copy.getPushesBuilderList().forEach(Push.Builder::clearTouchedOffset);
+        return copy.build();
+    }
+
+    private static ControlRecord claim(String region, long term, List<String> regions) {
+        return ControlFold.record(ClaimRegion.newBuilder()
+                .setRegion(region)
+                .setTerm(term)
+                .addAllClusterRegions(regions)
+                .build());
+    }
+
+    private static ControlRecord decision(String region, Decision.Builder decision) {
+        return ControlFold.record(decision.setRegion(region).setTerm(1).build());
+    }
+
+    private static ControlRecord activation(long push) {
+        return decision(
+                "east",
+                Decision.newBuilder()
+                        .setActivate(Activate.newBuilder().setDataset("people").setPushId(push)));
+    }
+
+    private static Command.Builder command() {
+        return Command.newBuilder().setDataset("people").setDatasetId(7);
+    }
+
+    private static Command.Builder create(String name, long id) {
+        return Command.newBuilder()
+                .setDataset(name)
+                .setDatasetId(id)
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(2)));
+    }
+
+    private static Command.Builder begin(long push, long asOfMs, long cut) {
+        return command()
+                .setBeginPush(BeginPush.newBuilder()
+                        .setPushId(push)
+                        .setTimeMs(asOfMs)
+                        .setResolvedAsOfMs(asOfMs)
+                        .addCut(cut)
+                        .addCut(cut));
+    }
+
+    private static Command.Builder seal(long push, long keys) {
+        return command()
+                .setSealPush(SealPush.newBuilder()
+                        .setPushId(push)
+                        .setManifest(Manifest.newBuilder()
+                                .addPartitions(PartitionManifest.newBuilder().setKeys(keys))
+                                .addPartitions(PartitionManifest.getDefaultInstance())));
+    }
+
+    private void finish(long push) {
+        run(seal(push, 1000));
+        state.getRegionsMap().keySet().forEach(region -> heartbeat(region, push));
+        activate(push);
+    }
+
+    private void heartbeat(String region, Long... ready) {
+        fold(decision(
+                region,
+                Decision.newBuilder().setHeartbeat(RegionProgress.newBuilder().addAllReadyPushes(List.of(ready)))));
+    }
+
+    private void activate(long push) {
+        fold(activation(push));
+    }
+
+    private void run(Command.Builder command) {
+        fold(ControlFold.record(command.build()));
+    }
+
+    private void fold(ControlRecord record) {
+        ControlFold.Outcome outcome = ControlFold.apply(state, state.getNextOffset(), record);
+        state = outcome.state();
+        if (outcome.rejection() != null) {
+            throw outcome.rejection();
+        }
+    }
+
+    private Dataset dataset() {
+        return state.getDatasetsOrThrow("people");
+    }
+
+    private Version current() {
+        return States.currentVersion(dataset());
+    }
+}
