@@ -27,6 +27,7 @@ final class BatchGet {
     private static final long SHUN_OVERLOADED_MS = 50;
     private static final long FIRST_PAUSE_MS = 8;
     private static final long MAX_PAUSE_MS = 256;
+    private static final long MAX_GRACE_MS = 50;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Batch batch;
@@ -40,6 +41,9 @@ final class BatchGet {
     private int salt;
     private long pauseMs = FIRST_PAUSE_MS;
     private long resumeAtMs = NEVER;
+    /** Grows with each hedge: a request that is slow twice is probably slow everywhere, and copies only add load. */
+    private long graceMs;
+
     private boolean backingOff;
     private boolean sessionAhead;
     private @Nullable TarnException lastFailure;
@@ -95,9 +99,9 @@ final class BatchGet {
         if (backingOff || !read.hasUnsent()) {
             return List.of();
         }
-        List<Part> parts = read.plan(route, nowMs, unreached, salt++);
+        List<Part> parts = read.plan(route, nowMs, graceMs, unreached, salt++);
         while (read.hasUnsent()) {
-            parts.addAll(read.plan(route, nowMs, unreached, salt++));
+            parts.addAll(read.plan(route, nowMs, graceMs, unreached, salt++));
         }
         return parts;
     }
@@ -180,6 +184,7 @@ final class BatchGet {
         // Failing over is always allowed; only a hedge needs the budget.
         if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || budget.spend()))) {
             read.release(part);
+            graceMs = Math.max(graceMs, Math.min(MAX_GRACE_MS, 2 * ageMs));
         } else {
             part.dueMs = nowMs + Math.max(1, ageMs / 2);
         }

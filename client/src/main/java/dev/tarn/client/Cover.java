@@ -67,7 +67,7 @@ final class Cover {
         if (part != null) {
             return part.size;
         }
-        long tieBreak = mix(peer.id + mix(salt)) >>> 16;
+        int tieBreak = mix(peer.id + mix(salt)) >>> 16;
         return -(((peer.inFlight.get() + 1L) << 16) + tieBreak);
     }
 

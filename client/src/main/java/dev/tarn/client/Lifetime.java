@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Fails whatever is waiting when the client closes, since its timers then never fire. */
+@SuppressWarnings("UndefinedEquals") // Futures are meant to be compared by identity.
 final class Lifetime {
     private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
     private volatile boolean closed;

@@ -86,7 +86,7 @@ public final class RawDataset {
     /**
      * For callers whose writes depend on the dataset's schemas.
      *
-     * @param writes encodes the batch. If it throws, it is called once more with a dataset that is up to date.
+     * @param writes encodes the batch. If it throws, it is called again with a dataset that is up to date.
      */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes, @Nullable Session session) {
         return writer.write(name, List.of(), writes, session);

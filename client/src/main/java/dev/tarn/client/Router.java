@@ -30,6 +30,7 @@ final class Router {
         this.peers = peers;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each change makes a new state, and comparing contents is slow.
     @Nullable
     Route find(String name) {
         if (follower.state() != state) {

@@ -19,9 +19,10 @@ final class RunningGet {
 
     private volatile boolean ended;
     /** A request gets a timer only once it has outlived a sweep. */
-    private Loop.@Nullable Timer timer;
+    private boolean swept;
 
-    private long timerAtMs = Long.MIN_VALUE;
+    private Loop.@Nullable Timer timer;
+    private long timerAtMs;
 
     RunningGet(Reader reader, ReadRequest request, Route route, int salt) {
         this.reader = reader;
@@ -45,6 +46,7 @@ final class RunningGet {
     private void onTimer() {
         long nowMs = reader.loop.nowMs();
         step(nowMs, () -> {
+            swept = true;
             timerAtMs = Long.MAX_VALUE;
             get.onTimer(nowMs);
         });
@@ -106,7 +108,7 @@ final class RunningGet {
     }
 
     private void setTimer(long nowMs) {
-        if (timerAtMs == Long.MIN_VALUE) {
+        if (!swept) {
             return;
         }
         long wakeAtMs = get.wakeAtMs();

@@ -75,8 +75,8 @@ final class VersionRead {
         return !stuck.isEmpty() && stuck.stream().anyMatch(key -> !answered[key] && noVersion.get(key));
     }
 
-    /** Gives the unsent keys to replicas that they haven't tried. */
-    List<Part> plan(Route route, long nowMs, List<RegionPace> unreached, int salt) {
+    /** Gives the unsent keys to replicas that they haven't tried. The grace is added to the time that each may take. */
+    List<Part> plan(Route route, long nowMs, long graceMs, List<RegionPace> unreached, int salt) {
         Cover cover = new Cover(unsent.cardinality(), route.servers, nowMs, unreached, salt);
         int waitMs = unsent.intersects(behind) || unsent.intersects(noVersion) ? CATCH_UP_WAIT_MS : 0;
         for (int key = unsent.nextSetBit(0); key >= 0; key = unsent.nextSetBit(key + 1)) {
@@ -94,7 +94,7 @@ final class VersionRead {
         for (Part part : cover.parts()) {
             part.sentMs = nowMs;
             part.waitMs = waitMs;
-            part.dueMs = nowMs + waitMs + part.peer().pace.patienceMs() + part.size / KEYS_PER_MS;
+            part.dueMs = nowMs + graceMs + waitMs + part.peer().pace.patienceMs() + part.size / KEYS_PER_MS;
             waiting.add(part);
             if (part.peer().down() || part.replica.penalty() >= Penalty.DOWN) {
                 // Worth asking as a last resort, but not worth waiting for.
