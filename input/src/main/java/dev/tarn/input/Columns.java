@@ -2,6 +2,7 @@ package dev.tarn.input;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Row;
 import dev.tarn.records.Schemas;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -7,6 +7,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Row;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -1,12 +1,7 @@
-package dev.tarn.input;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
+package dev.tarn.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.records.DatasetCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -21,7 +16,7 @@ public sealed interface Row {
 
     byte[] value(DatasetCodec codec);
 
-    /** From Parquet or Avro. */
+    /** From Parquet, Avro or Spark. */
     record Avro(GenericRecord fields) implements Row {
         @Override
         public byte[] key(DatasetCodec codec) {
@@ -35,15 +30,14 @@ public sealed interface Row {
             if (!codec.isBytes()) {
                 return codec.values().fromRecord(fields);
             }
-            return switch (opaque().get(VALUE)) {
-                case ByteBuffer buffer -> {
-                    byte[] bytes = new byte[buffer.remaining()];
-                    buffer.get(buffer.position(), bytes);
-                    yield bytes;
-                }
-                case CharSequence text -> text.toString().getBytes(UTF_8);
-                case null, default -> throw new TarnException(ErrorCode.INVALID, "the value must be bytes or text");
-            };
+            Object value = opaque().get(VALUE);
+            if (value instanceof CharSequence text) {
+                return Scalars.utf8(text);
+            }
+            if (value instanceof ByteBuffer) {
+                return Scalars.binary(value);
+            }
+            throw new Misfit("must be bytes or text, not " + Misfit.show(value)).in(VALUE);
         }
 
         private GenericRecord opaque() {
@@ -78,8 +72,7 @@ public sealed interface Row {
 
     private static void checkKeyAndValue(List<String> columns) {
         if (columns.size() != 2 || !columns.contains(KEY) || !columns.contains(VALUE)) {
-            throw new TarnException(
-                    ErrorCode.INVALID, "a dataset of bytes takes the columns key and value, not " + columns);
+            throw new Misfit("A dataset of bytes takes the columns key and value, not " + columns);
         }
     }
 }

@@ -1,0 +1,82 @@
+package dev.tarn.spark;
+
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TableProvider;
+import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.SupportsTruncate;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.sources.DataSourceRegister;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** {@code df.write().format("tarn").mode("overwrite")}: pushes a data frame as a new version of a dataset. */
+public final class TarnSource implements TableProvider, DataSourceRegister {
+    @Override
+    public String shortName() {
+        return "tarn";
+    }
+
+    /** Makes Spark hand over the data frame's own schema. */
+    @Override
+    public boolean supportsExternalMetadata() {
+        return true;
+    }
+
+    @Override
+    public StructType inferSchema(CaseInsensitiveStringMap options) {
+        throw new UnsupportedOperationException("The tarn format can be written, but not read");
+    }
+
+    @Override
+    public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> properties) {
+        return new DatasetTable(schema);
+    }
+
+    // Spark 4.0 has no other way to state a table's schema than the deprecated one.
+    @SuppressWarnings("deprecation")
+    private record DatasetTable(StructType schema) implements SupportsWrite {
+        @Override
+        public String name() {
+            return "tarn";
+        }
+
+        @Override
+        public Set<TableCapability> capabilities() {
+            return EnumSet.of(TableCapability.BATCH_WRITE, TableCapability.TRUNCATE, TableCapability.ACCEPT_ANY_SCHEMA);
+        }
+
+        @Override
+        public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+            return new Builder(new WriteOptions(info.options()), info.schema(), false);
+        }
+    }
+
+    private record Builder(WriteOptions options, StructType schema, boolean overwrite) implements SupportsTruncate {
+        @Override
+        public WriteBuilder truncate() {
+            return new Builder(options, schema, true);
+        }
+
+        @Override
+        public Write build() {
+            if (!overwrite) {
+                throw new IllegalArgumentException("A push replaces a dataset's whole batch: use mode(\"overwrite\")");
+            }
+            BatchWrite write = new PushWrite(options, schema);
+            return new Write() {
+                @Override
+                public BatchWrite toBatch() {
+                    return write;
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.tarn.spark;
+
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** The options of a write. A misspelt one is refused, since it might have held a push back. */
+record WriteOptions(CaseInsensitiveStringMap given) {
+    static final String PUSH = "push";
+
+    private static final List<String> TO_BEGIN = List.of("cluster", "region", "dataset", "asOf");
+    private static final List<String> TO_SEAL = List.of("hold", "confirm");
+
+    WriteOptions {
+        boolean begun = given.containsKey(PUSH);
+        List<String> allowed = begun ? List.of(PUSH) : TO_BEGIN;
+        for (String option : given.keySet()) {
+            if (allowed.stream().noneMatch(option::equalsIgnoreCase) && !TO_SEAL.contains(option)) {
+                throw new IllegalArgumentException(
+                        "This write takes the options " + allowed + " and " + TO_SEAL + ", not " + option);
+            }
+        }
+        if (!begun && !(given.containsKey("cluster") && given.containsKey("dataset"))) {
+            throw new IllegalArgumentException("The tarn format needs the options cluster and dataset");
+        }
+    }
+
+    /** The push that the job has begun, or else a new one. */
+    TarnPush push() {
+        if (given.containsKey(PUSH)) {
+            return TarnPush.claim(given.get(PUSH));
+        }
+        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
+        return new TarnPush(given.get("cluster"), given.get("region"), given.get("dataset"), asOf);
+    }
+
+    PushJob.Option[] toSeal() {
+        return Arrays.stream(PushJob.Option.values())
+                .filter(option -> given.getBoolean(option.name(), false))
+                .toArray(PushJob.Option[]::new);
+    }
+}
