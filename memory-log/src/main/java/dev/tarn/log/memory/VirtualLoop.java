@@ -36,7 +36,8 @@ public final class VirtualLoop implements Loop {
     public void runFor(long durationMs) {
         long endMs = nowMs + durationMs;
         while (!tasks.isEmpty() && tasks.first().dueMs() <= endMs) {
-            Task task = tasks.removeFirst();
+            Task task = tasks.first();
+            tasks.remove(task);
             nowMs = task.dueMs();
             task.run().run();
         }
