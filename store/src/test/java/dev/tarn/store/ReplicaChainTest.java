@@ -92,7 +92,7 @@ class ReplicaChainTest {
 
     private void write() {
         for (int count = random.nextInt(20); count > 0; count--) {
-            Kind kind = Kind.values()[random.nextInt(3)];
+            Kind kind = List.of(Kind.PUT, Kind.DELETE, Kind.COMPOSED).get(random.nextInt(3));
             String value = kind == Kind.DELETE ? "" : log.size() + "v".repeat(random.nextInt(80));
             byte[] key = key(random.nextInt(1 + random.nextInt(KEYS)));
             log.add(random.nextInt(8) == 0 ? null : new StreamEntry(key, log.size(), kind, value.getBytes(UTF_8)));

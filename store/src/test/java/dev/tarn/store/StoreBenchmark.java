@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Prints the figures in journal/local-store.md. Takes an empty directory, and needs 4 GB of it. */
+/** Prints the figures in docs/local-store.md. Takes an empty directory, and needs 4 GB of it. */
 final class StoreBenchmark {
     private static final int BATCH_KEYS = 100;
 
@@ -91,7 +91,7 @@ final class StoreBenchmark {
         double span = Math.pow(keys, 0.01) - 1;
         return new Random(1)
                 .doubles(count)
-                .mapToInt(u -> (int) ((long) Math.pow(1 + u * span, 100) * 2_654_435_761L % keys))
+                .mapToInt(u -> (int) (((long) Math.pow(1 + u * span, 100)) * 2_654_435_761L % keys))
                 .toArray();
     }
 

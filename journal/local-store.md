@@ -1,0 +1,46 @@
+# The local stores
+
+## The problem
+
+A server's reads are judged per core, and popular keys are also the updated ones, so a hit in the stream store has to cost
+what a hit in the base does. Any replica must be able to feed any other from any position. Damage must never read as a
+value or as "absent". Current figures are in [docs/local-store.md](../docs/local-store.md).
+
+## The engine
+
+Prototypes before the design, in million look-ups a second on one thread. They had no stream store or versions.
+
+| Option | 100 B | 1 KB |
+|---|--:|--:|
+| Value log and hash index, mapped, look-ups interleaved, a CRC32C per record | 9.1 | 4.2 |
+| Sparkey | 1.65 | 1.41 |
+| RocksDB PlainTable | 0.98 | 0.71 |
+| LMDB | 0.66 | 0.68 |
+| RocksDB block-based; Venice keeps a RocksDB per version | 0.41 | 0.34 |
+
+We took the first. The product reaches 1.7 at 1 KB, well under its prototype, on a busier machine and not side by side. In a
+profile at 256 B, about three quarters of a look-up went to the stages that wait for memory, and 50 to 100 ns to copying and
+checking. Huge pages for the mapped files are untried, as is a full RocksDB store.
+
+## Choices
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Order on disk | Log order, also after compaction, which merges only neighbours. Live feed, catch-up and rebuild are then one read. | Key order, as in an LSM tree: it needs a separate snapshot transfer, whose files change during the copy. |
+| What to compact | The segment with the most garbage, once half the store is dead. Segments are an eighth of the live bytes at most. | Oldest first copies cold keys again and again. Rewriting everything needs three times the live bytes. |
+| Where to check a value | In a small reused buffer, after copying. The bytes checked are the bytes served, and closing a file needs no reader count. | In the mapping: one copy fewer, but the file can change or close between check and use. |
+| Protecting the base's index | A check in every slot, empty ones too. | A checksum of the file misses damage after opening, and makes opening slow. |
+| Telling stream keys apart when writing | 102 bits of two hashes, so an overwrite reads no disk. Readers compare the key itself. | Comparing with the old entry costs a page fault for each cold key. |
+| The stream index | A `long[]`, rebuilt on opening; the collector frees old tables under lock-free readers. | Off-heap needs its own reclamation. A saved index is a position stored apart from its data. |
+| Descriptors | Open the file for each operation. A one-entry chunk takes about 11 µs to apply and 9 µs to read back. | A channel per file: thousands of descriptors, and one interrupt closes it for every thread. |
+| Damage found on opening a stream store | Cut back to the last intact chunk, as for a torn tail. | Telling the two apart: without a sync for each segment, either can be anywhere. |
+
+## What went wrong
+
+- **Catching the fault of a truncated mapping.** A `try` around each access passed its test. With the code fully compiled, the
+  `InternalError` escaped in 32 of 36 batches, though no answer was wrong: the JVM raises it at the next safepoint poll, which
+  lay outside the `try`. A short loop with a poll now ends each stage, and none of 36 escaped.
+- **Prefetching both indexes for every key.** Stream hits ran at 1.7 million a second against the base's 3.2. Touching the
+  base's slot only after a miss in the stream, and each entry's first line in a pass of its own, brought them level.
+- **Reading a merged segment back to move the index.** A read error half way would have left keys in a segment that the store
+  didn't list. The merge now remembers where it put each key.
