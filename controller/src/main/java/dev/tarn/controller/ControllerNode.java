@@ -5,6 +5,7 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,7 +28,9 @@ public final class ControllerNode implements AutoCloseable {
                 cluster,
                 node,
                 new Controller.Environment(loop, InstantSource.system(), log, admin, meters),
-                RebuildBudget.DEFAULT);
+                Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
+                        ? RebuildBudget.UNLIMITED
+                        : RebuildBudget.DEFAULT);
     }
 
     public static ControllerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

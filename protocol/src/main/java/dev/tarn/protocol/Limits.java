@@ -14,6 +14,9 @@ public final class Limits {
     /** One log record: the largest key and value, with room for framing. */
     public static final int LOG_RECORD_BYTES = VALUE_BYTES + (64 << 10);
 
+    /** Set to {@code true} in the environment of servers and controllers, it lifts the budgets for bulk copies. */
+    public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
+
     private Limits() {}
 
     public static void checkKey(byte[] key) {

@@ -4,6 +4,9 @@ package dev.tarn.controller.plan;
 public record RebuildBudget(int perSource, int perTarget, int perRegion) {
     public static final RebuildBudget DEFAULT = new RebuildBudget(4, 4, 512);
 
+    public static final RebuildBudget UNLIMITED =
+            new RebuildBudget(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
+
     /** Admits no rebuild. Leaders still move, and new datasets are still placed. */
     public static final RebuildBudget NONE = new RebuildBudget(0, 0, 0);
 }

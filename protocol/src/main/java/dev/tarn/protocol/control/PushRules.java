@@ -109,7 +109,7 @@ final class PushRules {
 
     private static void checkKeyCount(Dataset.Builder dataset, long keys) {
         if (keys == 0) {
-            throw Rejections.conflict("The push is empty. If that is intended, confirm it");
+            throw Rejections.conflict("The push is empty. If that is intended, confirm it (--confirm)");
         }
         Version current = States.currentVersion(dataset);
         long before = States.push(dataset, current.getPushId())
@@ -118,7 +118,7 @@ final class PushRules {
         boolean farOff = 2 * keys < before || keys > 4 * before;
         if (before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {
             throw Rejections.conflict("The push has " + keys + " keys, but version " + current.getNumber() + " has "
-                    + before + ". If that is intended, confirm it");
+                    + before + ". If that is intended, confirm it (--confirm)");
         }
     }
 

@@ -1,0 +1,64 @@
+# The controller's state
+
+## The problem
+
+Three regions must agree on one current version, and 4,500 servers and their clients must learn of placement changes
+within a second. A controller may pause and wake beside its successor. No safety promise may rest on a timeout.
+
+## Options
+
+Only the last was built, and none of the others was measured.
+
+| Option | Why not |
+|---|---|
+| A coordination service, as Venice has with ZooKeeper and Helix. There each region swaps by itself | A second replicated system to run across regions |
+| Raft among the controllers | Controllers would need disks, and the log already is a consensus across regions |
+| Every server reads the control log | 4,500 more consumers on one partition, and clients would need the log to read |
+| **A pure fold over the control log. Only controllers read it; others long-poll the records and fold them too** | Chosen |
+
+The fold rejects what is no longer valid, so a controller needs no lease: a deposed one's records carry an old term.
+
+## Decisions within it
+
+**Health is counted in heartbeats.** The fold has no clock, so a region is gone when the others have each sent about ten
+without it. Two things could distort the count. Urgent progress therefore travels in a record that isn't counted, and a
+controller has at most three heartbeats in flight, so the end of a log outage brings no flood.
+
+**A region's applied offset stops at the last command or activation.** Otherwise each report of progress is itself a record
+for servers to apply and report.
+
+**An unknown topic is retired in the log before it is deleted.** Topics are created before the record that names them, so
+one may look abandoned. An age limit alone fails when its creator pauses for longer. With the retirement in the log, the
+fold orders the two. Only the last 1,024 retired ids are remembered.
+
+**The planner is a pure function, run again on each change.** It plans all moves and starts those within the budget.
+Planning within the budget would hand a busy server's share to others, to be moved again.
+
+**Replicas go to neighbours on a ring.** Partitions then share replica sets (30 servers and 90 partitions give 10 sets), so
+a third of the servers can answer a whole batch. Random sets would spread a rebuild over more sources, at the price of more
+messages for each batch-get. Rendezvous hashing needs no state, but with three partitions a server it is far from even.
+
+## What failed
+
+The property test for moves found 12 copies where 9 were lost, on going from 9 servers to 8. The first guess was a greedy
+choice of targets, and a second pass over them didn't cure it. The cause was the shared sets: a lost server's two mates
+already hold all its partitions, so they can take none, and evening that out costs about 2/(n-1) more. Rings of up to 15
+servers now shift by one on each lap.
+
+The second pass stayed, since it helps elsewhere. Over 6,000 random additions, drains and losses, 4 exceeded 1.2 times the
+minimum without it, and 1 with it (40 copies for 32, growing from 13 servers to 17). So the bound is typical, not
+guaranteed. The minimum here is what the servers gained on balance. The regular test runs the first 600 of those cases.
+
+## Measured
+
+One real controller on the in-memory log in virtual time, with 1,500 simulated servers that report and poll twice a second,
+one dataset of 8,192 partitions and 200 of 12. This was a one-off run on a heavily loaded AMD EPYC machine. The CPU time
+includes encoding the reports and replies, but no sockets and no Kafka.
+
+| | |
+|---|---|
+| Idle | 0.03 of a core |
+| The 3 s after 150 servers die | 1.4 s of CPU |
+| The state, with one region placed | 313 KB |
+
+An idle cluster of three regions appends six records a second. A snapshot follows every 4,096 records.
