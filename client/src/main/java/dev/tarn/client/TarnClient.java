@@ -11,6 +11,7 @@ import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
@@ -65,11 +66,21 @@ public final class TarnClient implements AutoCloseable {
     public static TarnClient connect(ClusterConfig cluster, String region) {
         TarnClient client = start(cluster, region);
         try {
-            return await(client.connected());
+            await(client.connected().thenCompose(TarnClient::rehearse));
+            return client;
         } catch (TarnException e) {
             client.close();
             throw e;
         }
+    }
+
+    /** Reads one key and ignores the outcome, so that the caller's first read doesn't pay for loading classes. */
+    private CompletableFuture<?> rehearse() {
+        ReadOptions options = ReadOptions.in(new Session()).withTimeout(Duration.ofMillis(WARM_UP_MS));
+        return control.state().getDatasetsMap().keySet().stream()
+                .findAny()
+                .map(name -> raw(name).getAsync(new byte[1], options).handle((result, failure) -> true))
+                .orElse(CompletableFuture.completedFuture(false));
     }
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */
