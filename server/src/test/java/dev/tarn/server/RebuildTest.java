@@ -1,0 +1,234 @@
+package dev.tarn.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Placement;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.server.feed.ServerDisk;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test starts at version 1, with one key that the stream has overwritten. */
+class RebuildTest {
+    private static final List<String> KEYS = Rig.keys(50);
+    private static final String STREAMED = KEYS.getFirst();
+    private static final String PUSHED = KEYS.getLast();
+    private static final String STREAMED_VALUE = "streamed".repeat(100);
+
+    private Rig rig;
+    private TestServer b;
+
+    @BeforeEach
+    void start(@TempDir Path dir) {
+        rig = new Rig(dir, DatasetSpec.newBuilder());
+        b = rig.server("b");
+        rig.put(PUSHED, "before the cut");
+        rig.pushVersion(101, rows("night 1"), "a", "b", "c", "w");
+        rig.put(STREAMED, STREAMED_VALUE);
+        rig.loop.runFor(100);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    private static List<Map.Entry<String, byte[]>> rows(String value) {
+        return KEYS.stream().map(key -> Map.entry(key, value.getBytes(UTF_8))).toList();
+    }
+
+    /** It may refuse until then, but gives no wrong answer. */
+    private void awaitWhole(TestServer server) {
+        rig.loop.runUntil(60_000, () -> {
+            if (server.report().getReplicasCount() == 0) {
+                return false;
+            }
+            GetReply pushed = server.read(1, PUSHED);
+            assertThat(pushed.outcomes()[0]).isNotEqualTo(Outcome.ABSENT);
+            return pushed.outcomes()[0] == Outcome.FOUND;
+        });
+        assertThat(server.text(1, PUSHED)).isEqualTo("night 1");
+        assertThat(server.text(1, STREAMED)).isEqualTo(STREAMED_VALUE);
+    }
+
+    @Test
+    void aSwapKeepsThePreviousVersionAndDeletesTheOneBefore() throws IOException {
+        assertThat(b.count("base.bytes", "source", "log")).isZero();
+        assertThat(b.text(0, PUSHED)).isEqualTo("before the cut");
+        rig.pushVersion(102, rows("night 2"), "a", "b", "c", "w");
+        assertThat(b.text(2, STREAMED)).isEqualTo("night 2");
+        assertThat(b.text(1, STREAMED)).isEqualTo(STREAMED_VALUE);
+        assertThat(b.read(0, STREAMED).outcomes()).containsExactly(Outcome.NO_VERSION);
+
+        rig.loop.runFor(10_000);
+        assertThat(b.read(1, PUSHED).lagMs()).isGreaterThanOrEqualTo(10_000);
+        assertThat(b.read(2, PUSHED).lagMs()).isLessThan(2_000);
+
+        rig.pushVersion(103, List.of(), "a", "b", "c", "w");
+        assertThat(b.text(3, PUSHED)).isNull();
+        assertThat(b.files(Long.toHexString(101) + "/")).isEmpty();
+        assertThat(b.files(Long.toHexString(102) + "/")).isNotEmpty();
+    }
+
+    @Test
+    void aDuplicateKeyIsReportedAndTheAbortedBaseDeleted() throws IOException {
+        rig.push(102, List.of(Map.entry(PUSHED, new byte[1]), Map.entry(PUSHED, new byte[2])));
+        rig.loop.runUntil(5_000, () -> b.report().getFailedPushesCount() == 1);
+        assertThat(b.report().getFailedPushes(0).getFailure().getDuplicateKey().toStringUtf8())
+                .isEqualTo(PUSHED);
+        assertThat(b.replica().getReadyPushesList()).containsExactly(101L);
+
+        rig.changeLastPush(push -> push.setStage(Push.Stage.ABORTED));
+        rig.loop.runFor(100);
+        assertThat(b.files(Long.toHexString(102) + "/")).isEmpty();
+        awaitWhole(b);
+    }
+
+    @Test
+    void aPushSurvivesItsLeader() {
+        rig.loop.schedule(0, () -> rig.server("a").paused = true);
+        rig.pushVersion(102, rows("night 2"), "b", "c");
+        assertThat(b.text(2, PUSHED)).isEqualTo("night 2");
+    }
+
+    @Test
+    void aJoiningReplicaTakesNothingFromTheLog() {
+        rig.place(
+                "east",
+                Placement.newBuilder().addAllReplicas(List.of("a", "b", "c")).addJoining("spare"));
+        awaitWhole(rig.server("spare"));
+        assertThat(rig.server("spare").logBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "a b c"})
+    void wipedReplicasCopyFromTheNearestPeer(String names) throws IOException {
+        List<TestServer> wiped =
+                List.of(names.split(" ")).stream().map(rig::server).toList();
+        double before = wiped.stream().mapToDouble(TestServer::logBytes).sum();
+        for (TestServer server : wiped) {
+            server.wipe();
+        }
+        wiped.forEach(TestServer::start);
+        wiped.forEach(this::awaitWhole);
+        assertThat(wiped.stream().mapToDouble(TestServer::logBytes).sum() - before)
+                .as("heartbeats alone")
+                .isLessThan(200);
+    }
+
+    @Test
+    void everythingComesBackFromTheLog() throws IOException {
+        for (TestServer server : rig.replicas()) {
+            server.wipe();
+        }
+        rig.replicas().forEach(TestServer::start);
+        rig.replicas().forEach(this::awaitWhole);
+    }
+
+    @Test
+    void aReplicaThatMissedTwoVersionsJumpsToTheTrimMark() throws IOException {
+        b.stop();
+        rig.pushVersion(102, rows("night 2"), "a");
+        rig.put(PUSHED, "between");
+        rig.pushVersion(103, rows("night 3"), "a");
+        b.start();
+        rig.loop.runFor(5_000);
+        assertThat(b.text(2, PUSHED)).isEqualTo("between");
+        assertThat(b.text(3, STREAMED)).isEqualTo("night 3");
+        assertThat(b.files(Long.toHexString(101) + "/")).isEmpty();
+    }
+
+    @Test
+    void aRestartedReplicaServesWithAPeerWhenLogAndControllerAreAway() {
+        b.stop();
+        rig.put(STREAMED, "missed");
+        rig.loop.runFor(100);
+        rig.controllerUp = false;
+        rig.replicas().forEach(server -> server.setLogAway(true));
+        rig.loop.runFor(10_000);
+
+        b.cutOff = true;
+        b.start();
+        rig.loop.runFor(10_000);
+        assertThat(b.read(1, STREAMED).outcomes()).containsExactly(Outcome.NOT_SERVING);
+
+        b.cutOff = false;
+        rig.awaitServing("b");
+        assertThat(b.text(1, STREAMED)).isEqualTo("missed");
+        assertThat(b.read(1, STREAMED).lagMs()).isGreaterThan(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stream", "blocks", "index"})
+    void theScrubFindsDamageAndAPeerRepairsIt(String store) throws IOException {
+        Path file = b.files(store).getFirst();
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.seek(Files.size(file) / 2);
+            int found = open.read();
+            open.seek(Files.size(file) / 2);
+            open.write(found ^ 0x10);
+        }
+        double before = b.logBytes();
+        rig.loop.runUntil(60_000, () -> b.count("corrupt.replicas") == 1);
+        awaitWhole(b);
+        assertThat(b.logBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void aDiskThatTakesNoWritesCostsTimeOnly() throws IOException {
+        // A file in the place of the stream's directory fails every write, also for root.
+        Path stream = b.files("stream").getFirst().getParent();
+        Path aside = Files.move(stream, stream.resolveSibling("aside"));
+        Files.createFile(stream);
+        rig.put(STREAMED, "newer");
+        rig.loop.runFor(5_000);
+        assertThat(b.text(1, STREAMED)).isEqualTo(STREAMED_VALUE);
+        assertThat(b.read(1, STREAMED).lagMs()).isGreaterThanOrEqualTo(5_000);
+
+        Files.delete(stream);
+        Files.move(aside, stream);
+        rig.loop.runUntil(3_000, () -> "newer".equals(b.text(1, STREAMED)));
+    }
+
+    @Test
+    void whatTheStateTakesAwayIsDeletedEvenIfTheServerWasDown() throws IOException {
+        TestServer c = rig.server("c");
+        c.stop();
+        rig.place("east", "a");
+        rig.loop.runFor(500);
+        assertThat(b.files("")).isEmpty();
+        c.start();
+        rig.loop.runFor(2_000);
+        assertThat(c.files("")).isEmpty();
+
+        rig.deleteDataset();
+        rig.loop.runFor(500);
+        assertThat(rig.server("a").files("")).isEmpty();
+    }
+
+    @Test
+    void aDirectoryBelongsToOneProcessOfOneNodeOfOneCluster() {
+        Path dir = Path.of(b.node.dir());
+        assertThatThrownBy(() -> ServerDisk.open(dir, "test", "b")).hasMessageContaining("Another server");
+        b.stop();
+        assertThatThrownBy(() -> ServerDisk.open(dir, "other", "b")).hasMessageContaining("cluster test");
+        assertThatThrownBy(() -> ServerDisk.open(dir, "test", "c")).hasMessageContaining("node b");
+        b.start();
+        awaitWhole(b);
+    }
+}

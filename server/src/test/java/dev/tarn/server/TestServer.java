@@ -1,0 +1,226 @@
+package dev.tarn.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.log.memory.MemoryConnection;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Digest;
+import dev.tarn.proto.DigestResult;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.server.read.ReadService;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One server of a {@link Rig}, with its end of the network. */
+final class TestServer implements Transport {
+    private static final long HOP_MS = 2;
+
+    final NodeConfig node;
+    final MeterRegistry meters = new SimpleMeterRegistry();
+    final MemoryConnection log;
+    boolean paused;
+    boolean cutOff;
+
+    private final Rig rig;
+    private final Loop loop;
+    private @Nullable Process process;
+
+    private record Process(ServerCore core, ReadService reads) {}
+
+    TestServer(Rig rig, NodeConfig node) {
+        this.rig = rig;
+        this.node = node;
+        log = rig.memory.connect();
+        loop = rig.loop.pausable(() -> paused);
+    }
+
+    void start() {
+        Catalog catalog = new Catalog();
+        Executor work = job -> loop.schedule(1, job);
+        Resources.Lane lane = new Resources.Lane(this, work);
+        Resources resources = new Resources(loop, log, lane, lane, work, meters, false);
+        process = new Process(
+                ServerCore.start(rig.cluster, node, resources, catalog, () -> 0),
+                new ReadService(catalog, loop, work, meters));
+    }
+
+    void stop() {
+        paused = false;
+        if (process != null) {
+            rig.await(process.core().close());
+            process = null;
+        }
+    }
+
+    boolean running() {
+        return process != null;
+    }
+
+    void wipe() throws IOException {
+        stop();
+        MoreFiles.deleteRecursively(Path.of(node.dir()), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    List<Path> files(String part) throws IOException {
+        Path replicas = Path.of(node.dir(), "replicas");
+        try (Stream<Path> all = Files.walk(replicas)) {
+            return all.filter(Files::isRegularFile)
+                    .filter(file -> replicas.relativize(file).toString().contains(part))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    void setLogAway(boolean away) {
+        log.setFault(away ? MemoryConnection.Fault.CUT_OFF : MemoryConnection.Fault.NONE);
+    }
+
+    double count(String meter, String... tags) {
+        return meters.find("tarn.server." + meter).tags(tags).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
+    double logBytes() {
+        return count("stream.bytes", "source", "log") + count("base.bytes", "source", "log");
+    }
+
+    ServerReport report() {
+        Call describe = Call.newBuilder()
+                .setDescribeServer(Nothing.getDefaultInstance())
+                .build();
+        return rig.await(process().core().handle(describe)).getServerReport();
+    }
+
+    ReplicaReport replica() {
+        return report().getReplicasList().stream().findFirst().orElse(ReplicaReport.getDefaultInstance());
+    }
+
+    CompletableFuture<DigestResult> digest(long version, long position) {
+        Digest.Builder digest = Digest.newBuilder()
+                .setDatasetId(Rig.DATASET)
+                .setVersion(version)
+                .setPosition(position);
+        return process()
+                .core()
+                .handle(Call.newBuilder().setDigest(digest).build())
+                .thenApply(Reply::getDigestResult);
+    }
+
+    GetReply read(long version, String key) {
+        return rig.await(read(version, key, 0, 0));
+    }
+
+    CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs) {
+        ByteBuf request = Unpooled.buffer();
+        byte[][] keys = {key.getBytes(UTF_8)};
+        RequestCodec.write(new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, null), request);
+        CompletableFuture<GetReply> reply = new CompletableFuture<>();
+        process().reads().serve(request, new GetService.Exchange() {
+            @Override
+            public ByteBuf allocate(int bytes) {
+                return Unpooled.directBuffer(bytes);
+            }
+
+            @Override
+            public void reply(ByteBuf allocated) {
+                reply.complete(ReplyCodec.read(allocated));
+                allocated.release();
+            }
+
+            @Override
+            public void fail(TarnException failure) {
+                reply.completeExceptionally(failure);
+            }
+        });
+        return reply;
+    }
+
+    /** Null for an absent key. A refusal fails the test. */
+    byte @Nullable [] bytes(long version, String key) {
+        GetReply reply = read(version, key);
+        assertThat(reply.outcomes()[0]).as("%s on %s", key, this).isIn(Outcome.FOUND, Outcome.ABSENT);
+        return reply.values()[0];
+    }
+
+    @Nullable
+    String text(long version, String key) {
+        byte[] value = bytes(version, key);
+        return value == null ? null : new String(value, UTF_8);
+    }
+
+    CompletableFuture<Reply> receive(Call call) {
+        if (process == null) {
+            return CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "Connection refused"));
+        }
+        return cutOff
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(call).thenComposeAsync(process.core()::handle, loop);
+    }
+
+    @Override
+    public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+        CompletableFuture<Reply> result = new CompletableFuture<>();
+        Executor hop = arrival -> rig.loop.schedule(HOP_MS, arrival);
+        if (!cutOff) {
+            hop.execute(() -> rig.deliver(address, call)
+                    .whenCompleteAsync(
+                            (reply, failure) -> {
+                                if (failure == null) {
+                                    result.complete(reply);
+                                } else {
+                                    result.completeExceptionally(failure);
+                                }
+                            },
+                            hop));
+        }
+        rig.loop.schedule(
+                timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+        throw new AssertionError("Servers don't send gets");
+    }
+
+    private Process process() {
+        return Objects.requireNonNull(process, "The server is down");
+    }
+
+    @Override
+    public String toString() {
+        return node.name();
+    }
+}
