@@ -30,7 +30,7 @@ checking. Huge pages for the mapped files are untried, as is a full RocksDB stor
 | What to compact | The segment with the most garbage, once half the store is dead. Segments are an eighth of the live bytes at most. | Oldest first copies cold keys again and again. Rewriting everything needs three times the live bytes. |
 | Where to check a value | In a small reused buffer, after copying. The bytes checked are the bytes served, and closing a file needs no reader count. | In the mapping: one copy fewer, but the file can change or close between check and use. |
 | Protecting the base's index | A check in every slot, empty ones too. | A checksum of the file misses damage after opening, and makes opening slow. |
-| Telling stream keys apart when writing | 102 bits of two hashes, so an overwrite reads no disk. Readers compare the key itself. | Comparing with the old entry costs a page fault for each cold key. |
+| Telling stream keys apart when writing | 101 bits of two hashes, so an overwrite reads no disk. Readers compare the key itself. | Comparing with the old entry costs a page fault for each cold key. |
 | The stream index | A `long[]`, rebuilt on opening; the collector frees old tables under lock-free readers. | Off-heap needs its own reclamation. A saved index is a position stored apart from its data. |
 | Descriptors | Open the file for each operation. A one-entry chunk takes about 11 µs to apply and 9 µs to read back. | A channel per file: thousands of descriptors, and one interrupt closes it for every thread. |
 | Damage found on opening a stream store | Cut back to the last intact chunk, as for a torn tail. | Telling the two apart: without a sync for each segment, either can be anywhere. |

@@ -12,7 +12,7 @@ import java.lang.invoke.VarHandle;
  * one sees the store as it was when it took it.
  *
  * <p>A slot is four words: the key's hash (0 if empty), a second hash beside the entry's size, the entry's offset, and
- * its location. Writers tell keys apart by the 102 bits of both hashes, so an overwrite never reads the disk. Readers
+ * its location. Writers tell keys apart by the 101 bits of both hashes, so an overwrite never reads the disk. Readers
  * compare the key itself. The location is written last and alone decides what is read: a reader may see a newer size
  * or offset with it, never an older.
  */
@@ -25,7 +25,7 @@ final class StreamIndex {
     private static final int OFFSET = 2;
     private static final int LOCATION = 3;
     private static final int SLOT_WORDS = 4;
-    private static final long SIZE_MASK = (1 << 25) - 1;
+    private static final long SIZE_MASK = (1 << 26) - 1;
     private static final int MIN_SLOTS = 8;
     private static final int MAX_SLOTS = 1 << 28;
     static final int MAX_KEYS = MAX_SLOTS / 4 * 3;

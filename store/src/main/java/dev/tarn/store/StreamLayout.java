@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** A stream entry's bytes: an {@link EntryLayout} with the further header fields {@code kind:1 offset:8}. */
 final class StreamLayout {
-    static final EntryLayout ENTRY = new EntryLayout(19);
+    static final EntryLayout ENTRY = new EntryLayout(19, StreamEntry.MAX_VALUE_BYTES);
     static final byte PUT = 0;
     static final byte DELETE = 1;
     static final byte COMPOSED = 2;

@@ -13,7 +13,6 @@ import static dev.tarn.store.Fixtures.sealedBase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.store.StreamEntry.Kind;
 import java.io.IOException;
@@ -69,7 +68,7 @@ class StreamStoreTest {
 
     @Test
     void keepsTheLargestValue() {
-        String large = "x".repeat(Limits.VALUE_BYTES);
+        String large = "x".repeat(StreamEntry.MAX_VALUE_BYTES);
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, large);
             applyPut(store, 1, "small");

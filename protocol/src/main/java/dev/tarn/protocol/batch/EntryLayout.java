@@ -8,9 +8,9 @@ import dev.tarn.protocol.Limits;
  *
  * @param headerBytes where the key starts
  */
-public record EntryLayout(int headerBytes) {
+public record EntryLayout(int headerBytes, int maxValueBytes) {
     /** A base's entries have no further header fields. */
-    public static final EntryLayout BASE = new EntryLayout(10);
+    public static final EntryLayout BASE = new EntryLayout(10, Limits.VALUE_BYTES);
 
     private static final int KEY_LENGTH = 4;
     private static final int VALUE_LENGTH = 6;
@@ -28,10 +28,10 @@ public record EntryLayout(int headerBytes) {
         LittleEndian.putInt(bytes, entry + VALUE_LENGTH, -1);
     }
 
-    /** The size that an entry would have. Refuses a key or value past the {@link Limits}. */
+    /** The size that an entry would have. Refuses a key or value past the limits. */
     public int sizeOf(byte[] key, byte[] value) {
         Limits.checkKey(key);
-        Limits.checkValue(value);
+        Limits.check("A value's size in bytes", value.length, maxValueBytes);
         return headerBytes + key.length + value.length;
     }
 
@@ -51,7 +51,7 @@ public record EntryLayout(int headerBytes) {
         }
         int keyLength = keyLength(bytes, entry);
         int valueLength = valueLength(bytes, entry);
-        if (keyLength > Limits.KEY_BYTES || valueLength < 0 || valueLength > Limits.VALUE_BYTES) {
+        if (keyLength > Limits.KEY_BYTES || valueLength < 0 || valueLength > maxValueBytes) {
             return -1;
         }
         int size = headerBytes + keyLength + valueLength;
