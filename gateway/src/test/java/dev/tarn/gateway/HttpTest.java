@@ -1,0 +1,155 @@
+package dev.tarn.gateway;
+
+import static dev.tarn.gateway.TestGateway.post;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.records.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpTest {
+    private static final String PUT = "{'writes':[{'key':17,'value':{'connections':3,'embedding':[1,0]}}]}";
+    private static final String GET = "{'keys':['17',99],'fields':['connections']}";
+
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @Test
+    void writesReadsAndScores() throws IOException {
+        assertThat(gateway.http(post("members/write", PUT)))
+                .startsWith("HTTP/1.1 200")
+                .contains("{'saved':1,'session':'");
+        assertThat(gateway.http(post("members/get", GET)))
+                .contains("{'version':2,'lag_ms':40,'session':'")
+                .endsWith("'values':[{'connections':3},null]}");
+        String score = "{'keys':[99,'17'],'field':'embedding','query':[2,5]";
+        assertThat(gateway.http(post("members/score", score + "}"))).endsWith("'scores':[null,2.0]}");
+        assertThat(gateway.http(post("members/score", score + ",'top_k':5}")))
+                .endsWith("'top':[{'key':'17','index':1,'score':2.0}]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'key':1,'value':{'connections':'x'}} | writes[1]: Field 'connections' expects int
+            {'key':'01','delete':true} | leading zeros
+            {'key':1,'delete':false} | exactly one
+            {'key':1,'delete':true,'set':{'connections':1}} | exactly one
+            {'key':1,'value':null} | exactly one
+            {'key':1,'vaule':{}} | 'vaule'
+            {'delete':true} | is missing
+            {'key':1, | Not valid JSON
+            """)
+    void oneBadWriteRefusesAll(String write, String message) throws IOException {
+        assertThat(gateway.http(post("members/write", PUT.replace("}}]}", "}}," + write + "]}"))))
+                .startsWith("HTTP/1.1 400")
+                .contains("{'error':{'code':'INVALID','message':", message);
+        assertThat(gateway.http(post("members/get", GET))).endsWith("[null,null]}");
+    }
+
+    @Test
+    void aWriteThatMayBeSavedIsNeverA4xx() throws IOException {
+        gateway.datasets.failure = ErrorCode.OUTCOME_UNKNOWN;
+        assertThat(gateway.http(post("members/write", PUT))).startsWith("HTTP/1.1 504");
+    }
+
+    @Test
+    void pipelinedRepliesKeepTheirOrder() throws IOException {
+        String replies = gateway.http(post("members/write", PUT)
+                + post("nothing/get", GET)
+                + "HEAD /v1/datasets/members/get HTTP/1.1\r\n\r\n"
+                + post("members/get", GET, "Expect: 100-continue")
+                + post("members/get", "{'keys':[1],'session':'forged'}")
+                + post("members/write", " ".repeat(TestGateway.BUFFER_BYTES + 1))
+                + post("members/get", GET));
+        assertThat(Pattern.compile("HTTP/1.1 (\\d+)").matcher(replies).results().map(match -> match.group(1)))
+                .containsExactly("200", "404", "405", "100", "200", "400", "413");
+        assertThat(replies).contains("[{'connections':3},null]");
+    }
+
+    @Test
+    void nothingRunsAfterConnectionClose() throws IOException {
+        gateway.http(post("members/get", GET, "Connection: close") + post("members/write", PUT));
+        assertThat(gateway.http(post("members/get", GET))).endsWith("[null,null]}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Host: localhost:1, Origin: https://other.test, 403",
+        "Host: localhost:1, Origin: http://localhost:2, 403",
+        "Host: localhost:1, Origin: null, 403",
+        "Host: rebound.test:1, Origin: http://rebound.test:1, 403",
+        "Host: localhost:1, Content-Type: Text/Plain;charset=UTF-8, 400",
+        "Host: localhost:1, Content-Type: multipart/form-data, 400",
+        "Host: localhost:1, Origin: http://localhost:1, 200",
+        "Host: [::1]:1, Content-Type: application/x-www-form-urlencoded, 200",
+        "Host: gateway.test, Content-Type: application/json, 200"
+    })
+    void aForeignPageCannotWrite(String host, String header, int status) throws IOException {
+        assertThat(gateway.http(post("members/write", PUT, host, header))).startsWith("HTTP/1.1 " + status);
+        assertThat(gateway.http(post("members/get", GET)).contains("connections"))
+                .isEqualTo(status == 200);
+    }
+
+    @Test
+    void inputPastALimitIsRefused() throws IOException {
+        String chunk = "10000\r\n" + " ".repeat(0x10000) + "\r\n";
+        for (String request : List.of(
+                post("members/get", "{'keys':[" + "1,".repeat(10_000) + "1]}"),
+                post("members/get", "[".repeat(200_000)),
+                post("members/get", GET, "Long: " + "x".repeat(100_000)),
+                "POST /v1/datasets/members/get HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk.repeat(20))) {
+            assertThat(gateway.http(request)).startsWith("HTTP/1.1 413").contains("TOO_LARGE");
+        }
+    }
+
+    @Test
+    void theOpenApiDocumentDescribesWhatIsServed() throws IOException {
+        JsonNode api = body("GET /v1/openapi.json HTTP/1.1\r\n\r\n");
+        for (String call : List.of("write", "get", "score", "score")) {
+            JsonNode operation =
+                    api.get("paths").get("/v1/datasets/{dataset}/" + call).get("post");
+            JsonNode request = operation.at("/requestBody/content/application~1json");
+            ObjectNode example = (ObjectNode) request.get("example");
+            assertFits(api, request.get("schema"), example);
+            assertFits(
+                    api,
+                    operation.at("/responses/200/content/application~1json/schema"),
+                    body(post("members/" + call, example.toString())));
+            assertFits(api, api.at("/components/schemas/Error"), body(post("members/" + call, "{}")));
+            // The server's refusal of an unknown member lists those that it takes.
+            JsonNode members = api.at(request.at("/schema/$ref").asText().substring(1) + "/properties");
+            assertThat(gateway.http(post("members/" + call, "{'?':1}")))
+                    .contains(ImmutableList.copyOf(members.fieldNames()).toString());
+            example.remove("top_k");
+        }
+        assertThat(api.get("paths")).hasSize(4);
+        assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
+                .map(code -> ErrorCode.valueOf(code.asText()))
+                .containsExactly(ErrorCode.values());
+    }
+
+    private static void assertFits(JsonNode api, JsonNode schema, JsonNode document) {
+        ObjectNode whole = schema.deepCopy();
+        whole.set("$defs", api.at("/components/schemas"));
+        assertThat(SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                        .getSchema(whole.toString().replace("#/components/schemas/", "#/$defs/"))
+                        .validate(document))
+                .isEmpty();
+    }
+
+    private JsonNode body(String request) throws IOException {
+        String reply = TestGateway.exchange(gateway.httpPort, request);
+        return Json.parse(reply.substring(reply.indexOf("\r\n\r\n")));
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tarn.gateway;
+
+import static dev.tarn.gateway.TestGateway.post;
+import static dev.tarn.gateway.TestGateway.send;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LimitsTest {
+    private static final String HALF_A_LARGE_SET =
+            "*3\r\n$3\r\nSET\r\n$7\r\nblobs:k\r\n$900000\r\n" + "v".repeat(700_000);
+
+    @Test
+    void connectionsPastTheLimitAreToldSo() throws IOException {
+        try (TestGateway gateway = new TestGateway(1, Duration.ofMinutes(1))) {
+            try (Socket first = send(gateway.redisPort, "PING\r\n")) {
+                assertThat(first.getInputStream().read()).isEqualTo('+');
+                assertThat(gateway.redis("PING\r\n")).startsWith("-OVERLOADED");
+                assertThat(gateway.http(post("members/get", "{}"))).startsWith("HTTP/1.1 429");
+            }
+            await().until(() -> gateway.redis("PING\r\n").equals("+PONG"));
+        }
+    }
+
+    @Test
+    void stalledUploadsDontStopSmallRequests() throws IOException {
+        try (TestGateway gateway = new TestGateway();
+                Socket stalled = send(gateway.redisPort, HALF_A_LARGE_SET)) {
+            await().until(() -> gateway.gauge("buffered.bytes") > 650_000);
+            assertThat(gateway.redis(HALF_A_LARGE_SET)).startsWith("-OVERLOADED");
+            assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$-1");
+            stalled.shutdownOutput();
+            await().until(() -> gateway.gauge("buffered.bytes") == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "POST /v1/data", "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"})
+    void aSilentClientIsDropped(String input) throws IOException {
+        try (TestGateway gateway = new TestGateway(10, Duration.ofMillis(100));
+                Socket silent = send(gateway.httpPort, input)) {
+            assertThat(silent.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aClientThatNeverReadsIsDroppedBeforeAllItsRequestsRun() throws IOException {
+        String large = post("blobs/write", "{'writes':[{'key':'k','value':'" + "A".repeat(800_000) + "'}]}");
+        try (TestGateway gateway = new TestGateway(10, Duration.ofSeconds(2))) {
+            assertThat(gateway.http(large)).startsWith("HTTP/1.1 200");
+            try (Socket deaf =
+                    send(gateway.httpPort, post("blobs/get", "{'keys':['k']}").repeat(300))) {
+                await().until(() -> !gateway.datasets.batchSizes.isEmpty());
+                await().atMost(Duration.ofSeconds(30)).until(() -> gateway.gauge("connections") == 0);
+                assertThat(gateway.datasets.batchSizes).hasSizeLessThan(300);
+                assertThat(gateway.gauge("buffered.bytes")).isZero();
+            }
+        }
+    }
+}

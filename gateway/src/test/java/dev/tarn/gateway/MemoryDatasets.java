@@ -1,0 +1,101 @@
+package dev.tarn.gateway;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteRecords;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.records.ViewFunction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
+final class MemoryDatasets implements Datasets {
+    private static final String MEMBER = """
+            {"type": "record", "name": "Member", "fields": [
+              {"name": "id", "type": "long"},
+              {"name": "connections", "type": "int"},
+              {"name": "name", "type": ["null", "string"]},
+              {"name": "embedding", "type": ["null", {"type": "array", "items": "float"}]}]}""";
+
+    final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+    volatile ErrorCode failure;
+
+    private final Map<String, Dataset> datasets = Map.of(
+            "members",
+            Dataset.newBuilder()
+                    .setId(1)
+                    .setSpec(DatasetSpec.newBuilder().addKeyColumns("id"))
+                    .addSchemas(MEMBER)
+                    .build(),
+            "blobs",
+            Dataset.newBuilder().setId(2).build());
+    private final Map<List<Object>, byte[]> values = new HashMap<>();
+    private final Random random = new Random(5);
+
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String name, Function<KeyCodec, List<byte[]>> keys, View view, Session session) {
+        return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view), soon());
+    }
+
+    private synchronized ReadResult<byte[]> lookUp(String name, Function<KeyCodec, List<byte[]>> keys, View view) {
+        DatasetCodec codec = codec(name);
+        ViewFunction function = view == null ? null : codec.view(view);
+        List<byte[]> found = new ArrayList<>();
+        for (byte[] key : keys.apply(codec.keys())) {
+            byte[] value = values.get(List.of(name, ByteString.copyFrom(key)));
+            found.add(value == null || function == null ? value : function.apply(ByteBuffer.wrap(value)));
+        }
+        batchSizes.add(found.size());
+        return new ReadResult<>(found, 2, 40, datasets.get(name));
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> write(
+            String name, Function<DatasetCodec, List<Write>> writes, Session session) {
+        DatasetCodec codec = codec(name);
+        for (Write write : writes.apply(codec)) {
+            StreamRecord record = WriteRecords.of(write);
+            values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
+                case PUT -> record.getPut().toByteArray();
+                case SET -> codec.updates().merge(before, List.of(record.getSet()));
+                default -> null;
+            });
+        }
+        return CompletableFuture.runAsync(() -> {}, soon());
+    }
+
+    @Override
+    public long id(String name) {
+        return datasets.getOrDefault(name, Dataset.getDefaultInstance()).getId();
+    }
+
+    private DatasetCodec codec(String name) {
+        if (failure != null || id(name) == 0) {
+            throw new TarnException(failure != null ? failure : ErrorCode.NOT_FOUND, "No luck with " + name);
+        }
+        return DatasetCodec.of(datasets.get(name));
+    }
+
+    private Executor soon() {
+        return CompletableFuture.delayedExecutor(random.nextInt(3), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tarn.gateway;
+
+import static dev.tarn.gateway.TestGateway.command;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.Session;
+import java.io.IOException;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RedisTest {
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @Test
+    void hashesAreFields() throws IOException {
+        assertThat(gateway.redis("""
+                        SET members:1 '{"connections": 3}'
+                        HSET members:1 name "a \\"b\\"" connections 4
+                        HMGET members:1 name embedding unknown
+                        hgetall members:1
+                        EXISTS members:1 members:2 members:1
+                        DEL members:1
+                        GET members:1
+                        """))
+                .isEqualTo("+OK :2 *3 $5 a \"b\" $-1 $-1 *4 $11 connections $1 4 $4 name $5 a \"b\" :2 :1 $-1");
+    }
+
+    @Test
+    void resp3HasItsOwnNullsMapsAndNumbers() throws IOException {
+        assertThat(gateway.redis("""
+                        HELLO 4
+                        HELLO 3 SETNAME me
+                        HSET members:1 connections 4 embedding [1,2]
+                        GET members:2
+                        TARN.SCORE embedding dot [1,1] members:1 members:2
+                        """))
+                .startsWith("-NOPROTO")
+                .containsSubsequence("%7", ":2 _ %4 $7 version :2 $6 lag_ms :40 $7 session")
+                .endsWith("scores *2 ,3.0 _");
+    }
+
+    @Test
+    void opaqueBytesPassUnchanged() throws IOException {
+        String key = "blobs:\u00ff:\u0000";
+        assertThat(gateway.redis(command("SET", key, "\u00fe\n") + command("MGET", key, "members:1")))
+                .isEqualTo("+OK *2 $2 \u00fe\n $-1");
+    }
+
+    @Test
+    void neighbouringReadsShareABatchButNotTheirErrors() throws IOException {
+        assertThat(gateway.redis("GET members:1\r\nMGET members:2 members:1\r\nEXISTS members:3\r\n"))
+                .isEqualTo("$-1 *2 $-1 $-1 :0");
+        assertThat(gateway.datasets.batchSizes).containsExactly(3);
+        assertThat(gateway.redis("GET members:1\nGET members:x\nGET none:1\nGET 1\nGET\nGET members:1\n"))
+                .matches("\\$-1 -ERR Field 'id'.* -NOT_FOUND .* -ERR A key must be .* -ERR wrong number .* \\$-1");
+    }
+
+    @Test
+    void aLongPipelineSeesItsOwnWrites() throws IOException {
+        StringBuilder commands = new StringBuilder();
+        StringBuilder expected = new StringBuilder();
+        for (int n = 100; n < 200; n++) {
+            commands.append(command("SET", "blobs:k", "" + n))
+                    .append(command("GET", "blobs:k").repeat(30));
+            expected.append("+OK ").append(("$3 " + n + " ").repeat(30));
+        }
+        assertThat(gateway.redis(commands.toString()))
+                .isEqualTo(expected.toString().strip());
+    }
+
+    @Test
+    void whatIsNotSupportedWritesNothing() throws IOException {
+        assertThat(gateway.redis(
+                        "SET blobs:k v NX\nMULTI\nSET blobs:k v\nEXEC\nINCR blobs:k\nGET blobs:k\nSET blobs:k v\n"))
+                .containsSubsequence("no options", "no transactions", "Not written", "unknown command 'INCR'")
+                .endsWith("$-1 +OK");
+    }
+
+    @Test
+    void aWebPageCannotPostCommands() throws IOException {
+        assertThat(gateway.redis("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET blobs:k v\r\n"))
+                .contains("not HTTP");
+        assertThat(gateway.redis("GET blobs:k\nQUIT\nPING\n")).isEqualTo("$-1 +OK");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "*2147483647\r\n",
+                "*1\r\n$2147483647\r\n",
+                "*1\r\n$-5\r\n",
+                "*1\r\n*1\r\n",
+                "*x\r\n",
+                "*1\r\n$1\r\nabc\r\n",
+                "GET 'a\r\n"
+            })
+    void aBrokenFrameEndsTheConnectionAfterEarlierReplies(String frame) throws IOException {
+        assertThat(gateway.redis("PING\r\n" + frame + "PING\r\n"))
+                .matches("\\+PONG -(ERR Protocol error|TOO_LARGE)[^+]*");
+    }
+
+    @Test
+    void oneValueCannotBeMultipliedPastTheLimit() throws IOException {
+        assertThat(gateway.redis(
+                        command("SET", "blobs:k", "v".repeat(100_000)) + "MGET" + " blobs:k".repeat(50) + "\nPING\n"))
+                .matches("\\+OK -TOO_LARGE .* \\+PONG");
+    }
+
+    @Test
+    void damagedInputNeverCausesAnInternalError() throws IOException {
+        Random random = new Random(9);
+        String good = command("HSET", "members:1", "connections", "2") + "HELLO 3 SETNAME 'a'\r\n"
+                + command("TARN.SCORE", "embedding", "dot", "[1]", "members:1")
+                + command("TARN.SESSION", "members", new Session().token());
+        for (int round = 0; round < 500; round++) {
+            char[] input = good.toCharArray();
+            input[random.nextInt(input.length)] = (char) random.nextInt(256);
+            assertThat(gateway.redis(new String(input))).doesNotContain("INTERNAL");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tarn.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+
+/** Real listeners on free loopback ports, over datasets in memory. */
+final class TestGateway implements AutoCloseable {
+    static final int BUFFER_BYTES = 1 << 20;
+
+    final MemoryDatasets datasets = new MemoryDatasets();
+    final MeterRegistry metrics = new SimpleMeterRegistry();
+    final int httpPort;
+    final int redisPort;
+
+    private final Listeners listeners;
+
+    TestGateway() {
+        this(100, Duration.ofMinutes(1));
+    }
+
+    TestGateway(int connections, Duration patience) {
+        listeners = new Listeners(
+                datasets, new GatewayLimits(connections, BUFFER_BYTES, patience, patience.multipliedBy(2)), metrics);
+        InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        httpPort = listeners.listenHttp(anyPort, "gateway.test");
+        redisPort = listeners.listenRedis(anyPort);
+    }
+
+    static Socket send(int port, String input) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(input.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    /** Sends the input in one piece, and returns all that comes back. */
+    static String exchange(int port, String input) throws IOException {
+        try (Socket socket = send(port, input)) {
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    /** Single quotes in the body stand for double ones. */
+    static String post(String path, String body, String... headers) {
+        StringBuilder request = new StringBuilder("POST /v1/datasets/" + path + " HTTP/1.1\r\n");
+        for (String header : headers) {
+            request.append(header).append("\r\n");
+        }
+        return request + "Content-Length: " + body.length() + "\r\n\r\n" + body.replace('\'', '"');
+    }
+
+    static String command(String... words) {
+        StringBuilder command = new StringBuilder("*" + words.length + "\r\n");
+        for (String word : words) {
+            command.append('$')
+                    .append(word.length())
+                    .append("\r\n")
+                    .append(word)
+                    .append("\r\n");
+        }
+        return command.toString();
+    }
+
+    String http(String input) throws IOException {
+        return exchange(httpPort, input).replace('"', '\'');
+    }
+
+    /** The replies, with a space for each line's end. */
+    String redis(String input) throws IOException {
+        return exchange(redisPort, input).replace("\r\n", " ").strip();
+    }
+
+    double gauge(String name) {
+        return metrics.get("tarn.gateway." + name).gauge().value();
+    }
+
+    @Override
+    public void close() {
+        listeners.close();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tarn.records;
+
+import static dev.tarn.records.Fixtures.assertRefused;
+import static dev.tarn.records.Fixtures.codec;
+import static dev.tarn.records.Fixtures.encode;
+import static dev.tarn.records.Fixtures.row;
+import static dev.tarn.records.Fixtures.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tarn.protocol.get.View;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewTest {
+    private static final String FLOATS = "{'type':'array','items':'float'}";
+
+    @Test
+    void aProjectionHoldsOnlyItsFieldsAndFillsInNewOnes() {
+        String first = row("big 'string'", "a 'int'", "b 'int'");
+        DatasetCodec codec = codec(first, row("big 'string'", "a 'int'", "b 'int'", "c 'int','default':7"));
+        List<String> names = List.of("c", "a", "a");
+        byte[] projected =
+                codec.view(new View.Fields(names)).apply(direct(encode(codec(first), "{'big':'xxxx','a':1,'b':2}")));
+        assertThat(projected).hasSize(2);
+        assertThat(text(codec.values().reader(names), projected)).isEqualTo("{'a':1,'c':7}");
+        assertThat(codec.values().reader(names).toRecord(projected).get("c")).isEqualTo(7);
+        assertRefused(() -> codec.view(new View.Fields(List.of("d"))), "'d' is not in the schema");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'float'", "'double'", "['null','float']", "['double','null']"})
+    void scoresMatchThePlainFormulas(String element) {
+        DatasetCodec codec = codec(
+                row("tags {'type':'map','values':'string'}", "v ['null',{'type':'array','items':" + element + "}]"));
+        Random random = new Random(3);
+        for (int length = 1; length < 300; length += 7) {
+            float[] vector = new float[length];
+            float[] query = new float[length];
+            double dot = 0;
+            double vectorSquares = 0;
+            double querySquares = 0;
+            for (int i = 0; i < length; i++) {
+                vector[i] = (float) random.nextGaussian();
+                query[i] = (float) random.nextGaussian();
+                dot += (double) vector[i] * query[i];
+                vectorSquares += (double) vector[i] * vector[i];
+                querySquares += (double) query[i] * query[i];
+            }
+            byte[] value = codec.values().fromJava(Map.of("tags", Map.of("k", "v"), "v", vector));
+            assertThat((double) score(codec, View.Metric.DOT, value, query)).isCloseTo(dot, within(1e-5));
+            assertThat((double) score(codec, View.Metric.COSINE, value, query))
+                    .isCloseTo(dot / Math.sqrt(vectorSquares * querySquares), within(1e-6));
+        }
+    }
+
+    @Test
+    void missingAndOddVectors() {
+        DatasetCodec codec = codec(
+                row("n ['null','int']"),
+                row("n ['null','int']", "v ['null',{'type':'array','items':['null','float']}]"));
+        ViewFunction dot = codec.view(new View.Score("v", View.Metric.DOT, new float[] {1, 2}));
+        assertThat(dot.apply(direct(encode(codec(row("n ['null','int']")), "{}"))))
+                .isEmpty();
+        assertThat(dot.apply(direct(encode(codec, "{'v':null}")))).isEmpty();
+        assertThat(dot.apply(direct(encode(codec, "{'v':[]}")))).isEmpty();
+        assertThat(score(codec, View.Metric.DOT, encode(codec, "{'v':[null,3]}"), 1, 2))
+                .isEqualTo(6);
+        assertThat(score(codec, View.Metric.COSINE, encode(codec, "{'v':[0,0]}"), 1, 2))
+                .isZero();
+        assertRefused(() -> dot.apply(direct(encode(codec, "{'v':[1]}"))), "has 1 elements, and the query has 2");
+        assertRefused(() -> dot.apply(direct(encode(codec, "{'v':[1,2,3]}"))), "has 3 elements");
+    }
+
+    @Test
+    void aScoreNeedsAVectorFieldAndAFiniteQuery() {
+        DatasetCodec codec = codec(row("n 'int'", "v " + FLOATS));
+        assertRefused(() -> codec.view(new View.Score("n", View.Metric.DOT, new float[] {1})), "'n' is int");
+        assertRefused(() -> codec.view(new View.Score("v", View.Metric.DOT, new float[] {Float.NaN})), "finite");
+    }
+
+    private static float score(DatasetCodec codec, View.Metric metric, byte[] value, float... query) {
+        return ByteBuffer.wrap(codec.view(new View.Score("v", metric, query)).apply(direct(value)))
+                .getFloat();
+    }
+
+    /** As a store hands it over: off the heap, read-only, and in the middle of a larger buffer. */
+    private static ByteBuffer direct(byte[] value) {
+        return ByteBuffer.allocateDirect(value.length + 9)
+                .put(3, value)
+                .position(3)
+                .limit(3 + value.length)
+                .asReadOnlyBuffer();
+    }
+}
