@@ -18,7 +18,7 @@ status=0
 
 lint_scripts() {
   if command -v shellcheck >/dev/null; then
-    shellcheck tarn .ci/run scripts/*.sh
+    shellcheck tarn .ci/run scripts/*.sh python/check
   else
     echo "Skipping the check of shell scripts: shellcheck is not installed."
   fi
@@ -26,6 +26,7 @@ lint_scripts() {
 
 test_everything() {
   lint_scripts || status=1
+  python/check || status=1
   "${maven[@]}" --quiet spotless:check || status=1
   # Error Prone sees only what is compiled again.
   rm -rf ./*/target/classes ./*/target/test-classes

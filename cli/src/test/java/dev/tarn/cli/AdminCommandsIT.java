@@ -25,7 +25,8 @@ class AdminCommandsIT {
 
     @Test
     void aDatasetFromCreationToDeletion() {
-        cluster.tarn("dataset", "create", "rain", "--key=city,year", "--partitions=2", "--schema", SCHEMA.formatted(""));
+        cluster.tarn(
+                "dataset", "create", "rain", "--key=city,year", "--partitions=2", "--schema", SCHEMA.formatted(""));
         assertFails("already exists", "dataset", "create", "rain", "--bytes");
         assertThat(cluster.tarn("status", "rain").get("partitions")).hasSize(2).allSatisfy(partition -> {
             JsonNode west = partition.at("/regions/west");
@@ -37,7 +38,12 @@ class AdminCommandsIT {
         String row = "{\"city\": \"Tromsø\", \"year\": 2020, \"rain\": 1031, \"sun\": 1265}";
         assertThat(cluster.runWithInput(row, "write", "rain", "-").exitCode()).isZero();
         await().untilAsserted(() -> assertThat(cluster.tarn(
-                                "get", "rain", "[\"Tromsø\", 2020]", "[\"Oslo\", 2020]", "--fields=sun", "--region=west")
+                                "get",
+                                "rain",
+                                "[\"Tromsø\", 2020]",
+                                "[\"Oslo\", 2020]",
+                                "--fields=sun",
+                                "--region=west")
                         .get("values"))
                 .hasToString("[{\"sun\":1265},null]"));
 

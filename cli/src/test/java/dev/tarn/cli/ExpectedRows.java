@@ -96,7 +96,8 @@ record ExpectedRows(Map<String, JsonNode> values) {
                 .setSpec(DatasetSpec.newBuilder().addKeyColumns(keyColumn))
                 .build();
         List<String> lines = new ArrayList<>();
-        Receiver<Row> receiver = (row, place) -> lines.add(((Row.Avro) row).fields().toString());
+        Receiver<Row> receiver =
+                (row, place) -> lines.add(((Row.Avro) row).fields().toString());
         try (InputFiles files = InputFiles.find(List.of(folder))) {
             new Input(files, dataset).read(List.of(receiver), bytes -> {});
         }

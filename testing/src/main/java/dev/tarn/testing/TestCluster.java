@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -29,8 +30,8 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /**
-     * The one cluster of this JVM, with every node up. Give each test's datasets names of their own, and don't close
-     * it. A test may stop nodes, as the next call starts them again.
+     * The one cluster of this JVM, with every node up. Don't close it. Its datasets are deleted after each test class.
+     * A test may stop nodes, as the next call starts them again.
      */
     public static synchronized TestCluster shared() {
         if (shared == null) {
@@ -39,6 +40,18 @@ public final class TestCluster implements AutoCloseable {
         }
         shared.local.up();
         return shared;
+    }
+
+    static synchronized void emptyShared() {
+        if (shared == null) {
+            return;
+        }
+        ClusterConfig config = shared().config();
+        try (TarnClient client = TarnClient.connect(config, config.regions().get(0))) {
+            for (String dataset : client.admin().state().getDatasetsMap().keySet()) {
+                TarnClient.await(client.admin().deleteDataset(dataset));
+            }
+        }
     }
 
     /** A cluster of the caller's own, with nothing started yet. */
