@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.net.HostAndPort;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.NodeConfig;
 import java.nio.file.Path;
@@ -35,18 +36,24 @@ final class BrokerSettings {
         set("listeners", listeners(node.listen(), node, voter));
         set("advertised.listeners", listeners(node.host(), node, voter));
         set("listener.security.protocol.map", BROKER_LISTENER + ":PLAINTEXT," + QUORUM_LISTENER + ":PLAINTEXT");
+        // A rebuilt voter takes the place of its former self once it has caught up.
+        set("controller.quorum.auto.join.enable", voter);
         set("inter.broker.listener.name", BROKER_LISTENER);
         set("controller.listener.names", QUORUM_LISTENER);
         set(
                 "controller.quorum.bootstrap.servers",
                 layout.voters().stream()
-                        .map(peer -> peer.host() + ":" + peer.quorumPort())
+                        .map(peer -> address(peer.host(), peer.quorumPort()))
                         .collect(joining(",")));
     }
 
     private static String listeners(String host, NodeConfig node, boolean voter) {
-        String broker = BROKER_LISTENER + "://" + host + ":" + node.port();
-        return voter ? broker + "," + QUORUM_LISTENER + "://" + host + ":" + node.quorumPort() : broker;
+        String broker = BROKER_LISTENER + "://" + address(host, node.port());
+        return voter ? broker + "," + QUORUM_LISTENER + "://" + address(host, node.quorumPort()) : broker;
+    }
+
+    static String address(String host, int port) {
+        return HostAndPort.fromParts(host, port).toString();
     }
 
     private void durability(KafkaLayout layout) {
@@ -54,6 +61,8 @@ final class BrokerSettings {
         set("min.insync.replicas", layout.majority());
         set("unclean.leader.election.enable", false);
         set("auto.create.topics.enable", false);
+        // The guard checks a disk against this checkpoint.
+        set("replica.high.watermark.checkpoint.interval.ms", 500);
         set("log.retention.ms", -1);
         set("message.max.bytes", KafkaLayout.MAX_BATCH_BYTES);
     }

@@ -1,10 +1,14 @@
 package dev.tarn.broker;
 
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.utils.Time;
 
 /** One log node of a {@link LogCluster}, as a process that ends with its parent. */
 final class BrokerMain {
@@ -18,10 +22,16 @@ final class BrokerMain {
                 .orElseThrow()
                 .onExit()
                 .thenRun(() -> Runtime.getRuntime().halt(1));
-        BrokerNode node = BrokerNode.start(cluster, cluster.node(args[3]), new SimpleMeterRegistry());
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-        while (!node.ready()) {
-            Thread.sleep(20);
+        NodeConfig self = cluster.node(args[3]);
+        if (Boolean.getBoolean("unguarded")) {
+            Path dir = new KafkaFiles(cluster, self).dir();
+            new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir), Time.SYSTEM).startup();
+        } else {
+            BrokerNode node = BrokerNode.start(cluster, self, new SimpleMeterRegistry());
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+            while (!node.ready()) {
+                Thread.sleep(20);
+            }
         }
         Files.createFile(root.resolve(args[3] + ".ready"));
         Thread.currentThread().join();

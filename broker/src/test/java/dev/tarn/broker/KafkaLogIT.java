@@ -29,12 +29,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** The contracts of Log and LogAdmin, on real brokers. One region has a second broker, which doesn't vote. */
 @Timeout(120)
 class KafkaLogIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private static Path root;
+
     private static LogCluster cluster;
     private static Log log;
     private static LogAdmin admin;
 
     @BeforeAll
-    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
+    static void start() throws Exception {
         cluster = new LogCluster(root, 12000, 4);
         cluster.start(0, 1, 2, 3);
         cluster.awaitReady(0, 1, 2, 3);

@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.utils.Utils;
 
@@ -58,6 +59,15 @@ final class LogCluster implements AutoCloseable {
     }
 
     void start(int... nodes) throws IOException {
+        start(true, nodes);
+    }
+
+    /** Starts stock Kafka, with the same settings, on directories that are already formatted. */
+    void startUnguarded(int... nodes) throws IOException {
+        start(false, nodes);
+    }
+
+    private void start(boolean guarded, int[] nodes) throws IOException {
         for (int node : nodes) {
             Files.deleteIfExists(root.resolve(name(node) + ".ready"));
             ProcessBuilder builder = new ProcessBuilder(
@@ -68,6 +78,7 @@ final class LogCluster implements AutoCloseable {
                     "--enable-native-access=ALL-UNNAMED",
                     "--sun-misc-unsafe-memory-access=allow",
                     "-Dkafka.log.level=" + System.getProperty("broker.log.level", "WARN"),
+                    "-Dunguarded=" + !guarded,
                     BrokerMain.class.getName(),
                     root.toString(),
                     String.valueOf(port),
@@ -117,7 +128,7 @@ final class LogCluster implements AutoCloseable {
         Utils.delete(dir(node).toFile());
     }
 
-    /** Copies a stopped node's directory aside. */
+    /** Copies a stopped or paused node's directory aside. */
     void backUp(int node) throws IOException, InterruptedException {
         Utils.delete(Path.of(dir(node) + ".old").toFile());
         run("cp", "-a", dir(node).toString(), dir(node) + ".old");
@@ -126,6 +137,13 @@ final class LogCluster implements AutoCloseable {
     void restoreBackup(int node) throws IOException, InterruptedException {
         wipe(node);
         run("cp", "-a", dir(node) + ".old", dir(node).toString());
+    }
+
+    /** As a rollback of the block device would, this leaves no sign that the files are copies. */
+    void restoreSnapshot(int node) throws IOException, InterruptedException {
+        restoreBackup(node);
+        StampFile stamp = new StampFile(dir(node).resolve("stamp"));
+        stamp.write(stamp.read().orElseThrow());
     }
 
     private static void run(String... command) throws IOException, InterruptedException {
@@ -154,6 +172,12 @@ final class LogCluster implements AutoCloseable {
                 copies + " copies are in sync",
                 () -> describe(topic).stream()
                         .allMatch(partition -> partition.isr().size() == copies));
+    }
+
+    void restoreLeaders() throws ExecutionException, InterruptedException {
+        try (Admin admin = new KafkaClients(config).admin()) {
+            admin.electLeaders(ElectionType.PREFERRED, null).partitions().get();
+        }
     }
 
     int quorumLeader() throws ExecutionException, InterruptedException {

@@ -1,0 +1,109 @@
+package dev.tarn.broker;
+
+import dev.tarn.proto.DiskPhase;
+import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.DiskStamp;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.Uuid;
+
+/** What a log node knows of its own disk, and has witnessed of the others'. Any thread may call. */
+final class Disk {
+    private final StampFile file;
+    private final Map<String, Long> witnessed;
+    private volatile DiskStamp stamp;
+    private volatile boolean copied;
+    private volatile boolean running;
+
+    private Disk(StampFile file, DiskStamp stamp) {
+        this.file = file;
+        this.stamp = stamp;
+        this.copied = stamp.getPhase() == DiskPhase.DISK_COPIED;
+        this.witnessed = new ConcurrentHashMap<>(stamp.getWitnessedMap());
+    }
+
+    /** Writes nothing. Refuses a directory that belongs to another node. */
+    static Disk open(String clusterId, NodeConfig node, KafkaFiles kafka) throws IOException {
+        StampFile file = new StampFile(Path.of(node.dir(), "stamp"));
+        Optional<DiskStamp> stored = file.read();
+        if (stored.isEmpty()) {
+            DiskStamp.Builder blank = DiskStamp.newBuilder()
+                    .setClusterId(clusterId)
+                    .setNode(node.name())
+                    .setDirectoryId(Uuid.randomUuid().toString());
+            return new Disk(file, (Files.exists(kafka.dir()) ? lost(blank, "its stamp is unreadable") : blank).build());
+        }
+        DiskStamp stamp = stored.get();
+        if (!stamp.getClusterId().equals(clusterId) || !stamp.getNode().equals(node.name())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    node.dir() + " belongs to " + stamp.getNode() + " of cluster " + stamp.getClusterId());
+        }
+        return new Disk(
+                file, inspect(stamp.toBuilder(), file.isCopy(stamp), kafka).build());
+    }
+
+    private static DiskStamp.Builder inspect(DiskStamp.Builder stamp, boolean isCopy, KafkaFiles kafka)
+            throws IOException {
+        DiskPhase phase = stamp.getPhase();
+        if (phase == DiskPhase.DISK_LOST) {
+            return stamp;
+        }
+        if (phase == DiskPhase.DISK_NEW) {
+            // The original may have gone on to vote under this id.
+            return isCopy ? stamp.setDirectoryId(Uuid.randomUuid().toString()) : stamp;
+        }
+        if (!kafka.isFormatted() || kafka.metadataEnd() < stamp.getMetadataEnd()) {
+            return lost(stamp, "part of its metadata log is missing");
+        }
+        if (isCopy && phase == DiskPhase.DISK_REPLACED) {
+            return lost(stamp, "it was copied while it was being rebuilt");
+        }
+        return isCopy ? stamp.setPhase(DiskPhase.DISK_COPIED) : stamp;
+    }
+
+    static DiskStamp.Builder lost(DiskStamp.Builder stamp, String cause) {
+        return stamp.setPhase(DiskPhase.DISK_LOST).setCause(cause);
+    }
+
+    DiskStamp stamp() {
+        return stamp;
+    }
+
+    /** Others see the change only once it is on disk. */
+    synchronized void update(UnaryOperator<DiskStamp.Builder> change) throws IOException {
+        DiskStamp next =
+                change.apply(stamp.toBuilder().putAllWitnessed(witnessed)).build();
+        file.write(next);
+        stamp = next;
+        copied = copied && next.getPhase() != DiskPhase.DISK_LOST;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    void markRunning() {
+        running = true;
+    }
+
+    /** Notes the caller's tick, which reaches the disk with the next update. */
+    DiskReport.Builder report(String caller, long tick) {
+        DiskStamp current = stamp;
+        return DiskReport.newBuilder()
+                .setPhase(current.getPhase())
+                .setRunning(running)
+                .setCopied(copied)
+                .setWitnessed(witnessed.merge(caller, tick, Math::max))
+                .setDirectoryId(current.getDirectoryId())
+                .putAllFounders(current.getFoundersMap());
+    }
+}

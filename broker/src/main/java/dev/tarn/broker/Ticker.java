@@ -1,0 +1,59 @@
+package dev.tarn.broker;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the disk's stamp moving and the voters told, so that they would know an earlier state of it for what it is. */
+final class Ticker implements AutoCloseable {
+    static final long PERIOD_MS = 200;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
+
+    private final Disk disk;
+    private final Peers peers;
+    private final LongSupplier metadataEnd;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tarn-log-tick").daemon().factory());
+    private boolean failing;
+
+    Ticker(Disk disk, Peers peers, LongSupplier metadataEnd) {
+        this.disk = disk;
+        this.peers = peers;
+        this.metadataEnd = metadataEnd;
+    }
+
+    void start() {
+        thread.scheduleWithFixedDelay(this::tick, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void tick() {
+        try {
+            if (disk.isRunning()) {
+                disk.update(stamp -> stamp.setTick(stamp.getTick() + 1)
+                        .setMetadataEnd(Math.max(stamp.getMetadataEnd(), metadataEnd.getAsLong())));
+                peers.tell(disk.stamp().getTick());
+            } else {
+                // A node that waits is still a witness for the others.
+                disk.update(stamp -> stamp);
+            }
+            failing = false;
+        } catch (IOException | RuntimeException failure) {
+            if (!failing) {
+                LOG.error("Can't write the disk's stamp, so a rollback of this disk might go unnoticed", failure);
+            }
+            failing = true;
+        }
+    }
+
+    @Override
+    public void close() {
+        MoreExecutors.shutdownAndAwaitTermination(thread, Duration.ofSeconds(2));
+    }
+}
