@@ -40,7 +40,7 @@ messages for each batch-get. Rendezvous hashing needs no state, but with three p
 
 ## What failed
 
-The property test for moves found 12 copies where 9 were lost, on going from 9 servers to 8. The first guess was a greedy
+The property test for moves found 12 copies for a minimum of 9, on going from 9 servers to 8. The first guess was a greedy
 choice of targets, and a second pass over them didn't cure it. The cause was the shared sets: a lost server's two mates
 already hold all its partitions, so they can take none, and evening that out costs about 2/(n-1) more. Rings of up to 15
 servers now shift by one on each lap.
@@ -49,7 +49,20 @@ The second pass stayed, since it helps elsewhere. Over 6,000 random additions, d
 minimum without it, and 1 with it (40 copies for 32, growing from 13 servers to 17). So the bound is typical, not
 guaranteed. The minimum here is what the servers gained on balance. The regular test runs the first 600 of those cases.
 
+On real processes, killing the region whose broker led the control log made the standbys of both other regions take over:
+they took the log's stall for their controllers' silence. That was safe, but restarted every wait. A standby now first
+appends a record of its own, and claims only if heartbeats stay away for a second after that has come back.
+
 ## Measured
+
+One run on the default local cluster with real Kafka, on a heavily loaded 32-core machine, as seen by a client:
+
+| | |
+|---|---|
+| A rollback is confirmed in all regions | 0.2 s |
+| A standby takes over from a paused controller (before the change above) | 2.4 s |
+| A paused server leads nothing | 1.9 s |
+| A killed region, its broker included, stops being healthy | 7.0 s |
 
 One real controller on the in-memory log in virtual time, with 1,500 simulated servers that report and poll twice a second,
 one dataset of 8,192 partitions and 200 of 12. This was a one-off run on a heavily loaded AMD EPYC machine. The CPU time

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 public final class Controller implements CallHandler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final long TICK_MS = 100;
-    private static final long TAKEOVER_MS = 2_500;
 
     /** A longer gap between two ticks means that this process didn't run. */
     private static final long PAUSE_MS = 1_000;
@@ -54,11 +53,9 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final MeterRegistry meters;
     private final ControlLog log;
     private final Commands commands;
-    private final int rank;
+    private final Standby standby;
 
     private @Nullable RegionManager manager;
-    private Region watched = Region.getDefaultInstance();
-    private long watchedSinceMs;
     private long lastTickMs;
     private boolean claiming;
     private volatile long serversUp;
@@ -77,9 +74,9 @@ public final class Controller implements CallHandler, AutoCloseable {
         meters = environment.meters();
         log = new ControlLog(loop, environment.log(), admin);
         commands = new Commands(cluster, loop, environment.wallClock(), log, admin);
-        rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
+        int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
+        standby = new Standby(node, rank, loop, log);
         lastTickMs = loop.nowMs();
-        watchedSinceMs = lastTickMs;
     }
 
     public static Controller start(
@@ -166,7 +163,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         loop.schedule(TICK_MS, this::tick);
         long nowMs = loop.nowMs();
         if (nowMs - lastTickMs > PAUSE_MS || !log.following()) {
-            watchedSinceMs = nowMs;
+            standby.assumeNothing();
             managing().ifPresent(RegionManager::assumeNothing);
         }
         lastTickMs = nowMs;
@@ -179,19 +176,13 @@ public final class Controller implements CallHandler, AutoCloseable {
         if (manager != null) {
             manager.tick();
         } else if (log.following() && !claiming) {
-            standBy(nowMs);
+            standBy();
         }
     }
 
-    private void standBy(long nowMs) {
+    private void standBy() {
         Region region = log.state().getRegionsOrDefault(node.region(), Region.getDefaultInstance());
-        if (region.getTerm() != watched.getTerm() || region.getLastHeartbeat() != watched.getLastHeartbeat()) {
-            watched = region;
-            watchedSinceMs = nowMs;
-        }
-        boolean vacant =
-                region.getTerm() == 0 ? rank == 0 : region.getController().equals(node.name());
-        if (vacant || nowMs - watchedSinceMs > TAKEOVER_MS + rank * TICK_MS) {
+        if (standby.shouldClaim(region)) {
             claim(region.getTerm() + 1);
         }
     }
@@ -207,7 +198,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .build();
         log.append(ControlFold.record(claim)).whenComplete((offset, failure) -> {
             claiming = false;
-            watchedSinceMs = loop.nowMs();
+            standby.assumeNothing();
             if (failure == null) {
                 LOG.info("{} manages region {} in term {}", node.name(), node.region(), number);
                 List<String> servers = Lists.transform(cluster.nodes(Role.SERVER, node.region()), NodeConfig::name);

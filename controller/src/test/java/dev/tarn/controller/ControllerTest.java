@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -243,6 +244,15 @@ class ControllerTest {
         loop.runFor(10_000);
         seal(1);
         awaitVersion(1, 1000);
+    }
+
+    @Test
+    void aStallOfTheLogDeposesNoController() {
+        cluster.connections.values().forEach(connection -> connection.setFault(MemoryConnection.Fault.REPLIES_LOST));
+        loop.runFor(6000);
+        cluster.connections.values().forEach(connection -> connection.setFault(MemoryConnection.Fault.NONE));
+        loop.runFor(10_000);
+        assertThat(cluster.state().getRegionsMap().values()).allMatch(region -> region.getTerm() == 1);
     }
 
     @Test

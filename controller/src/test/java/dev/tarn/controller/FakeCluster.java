@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
