@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
-      <artifactId>tarn-records</artifactId>
+      <artifactId>tarn-push</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

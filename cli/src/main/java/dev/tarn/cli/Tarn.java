@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             PushCommand.class,
             WriteCommand.class,
+            IngestCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             VersionsCommand.class,
             RollbackCommand.class,

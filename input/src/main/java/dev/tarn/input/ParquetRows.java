@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,13 @@ import org.jspecify.annotations.Nullable;
  * length of values, and runs out of memory on large ones.
  */
 final class ParquetRows implements ChunkReader<GenericRecord> {
+    /** Logging forgets the level of a logger that nothing refers to. */
+    private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+    static {
+        LIBRARY_LOG.setLevel(Level.WARNING);
+    }
+
     /** The pool of daemon threads that decodes pages. */
     private static final HardwoodContext DECODERS = HardwoodContext.create();
 

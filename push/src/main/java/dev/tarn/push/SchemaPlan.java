@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -9,6 +10,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.avro.Schema;
 
 /**
@@ -46,7 +48,17 @@ public final class SchemaPlan {
         return planned;
     }
 
-    /** Call it before the push is sealed. Blocks. */
+    /** For {@code RawDataset.writeAsync}: writes that were encoded for this dataset, and fit no other of its name. */
+    public Function<Dataset, List<Write>> guard(List<Write> writes) {
+        return now -> {
+            if (now.getId() != planned.getId()) {
+                throw new TarnException(ErrorCode.NOT_FOUND, "The dataset was deleted, and a new one has its name");
+            }
+            return writes;
+        };
+    }
+
+    /** Call it before the push is sealed, or the writes are sent. Blocks. */
     public void register(Admin admin) {
         List<String> schemas = planned.getSchemasList();
         for (int index = registered; index < schemas.size(); index++) {

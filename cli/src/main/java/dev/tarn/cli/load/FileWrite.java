@@ -25,19 +25,19 @@ public final class FileWrite {
         Dataset dataset = await(client.admin().describe(name));
         boolean needsInference =
                 dataset.getSchemasCount() == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
-        WriteWindow window = new WriteWindow(client.raw(name), dataset);
+        WriteWindow window = null;
         try (InputFiles files = needsInference ? InputFiles.find(List.of(path)) : InputFiles.stream(path)) {
             Input input = new Input(files, dataset);
             SchemaPlan schemas = new SchemaPlan(dataset, input.schemas());
-            DatasetCodec codec = DatasetCodec.of(schemas.dataset());
             if (files.canBeReadAgain()) {
-                check(input, codec);
+                check(input, DatasetCodec.of(schemas.dataset()));
             }
             schemas.register(client.admin());
-            input.read(List.of(window.receiver(codec)), bytes -> {});
+            window = new WriteWindow(client.raw(name), schemas);
+            input.read(List.of(window.receiver()), bytes -> {});
             return window.finish();
         } catch (TarnException e) {
-            throw window.account(e);
+            throw window == null ? WriteWindow.nothingSaved(e) : window.account(e);
         }
     }
 

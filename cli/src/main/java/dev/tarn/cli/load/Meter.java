@@ -1,6 +1,8 @@
 package dev.tarn.cli.load;
 
 import java.io.Console;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -28,7 +30,17 @@ final class Meter {
                 .setConsumer(
                         terminal
                                 ? new ConsoleProgressBarConsumer(System.err, WIDTH)
-                                : new DelegatingProgressBarConsumer(System.err::println, WIDTH))
+                                : new DelegatingProgressBarConsumer(Meter.lines(), WIDTH))
                 .build();
+    }
+
+    /** The bar draws its end twice. */
+    private static Consumer<String> lines() {
+        AtomicReference<String> last = new AtomicReference<>("");
+        return line -> {
+            if (!line.equals(last.getAndSet(line))) {
+                System.err.println(line);
+            }
+        };
     }
 }

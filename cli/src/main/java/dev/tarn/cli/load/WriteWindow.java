@@ -7,10 +7,10 @@ import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
-import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.SchemaPlan;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ final class WriteWindow {
     private record Batch(Place first, Place last, int rows, long bytes, CompletableFuture<WriteResult> result) {}
 
     private final RawDataset target;
-    private final Dataset dataset;
+    private final SchemaPlan schemas;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<Place> places = new ArrayList<>();
@@ -43,12 +43,13 @@ final class WriteWindow {
 
     private @Nullable Place lastInDoubt;
 
-    WriteWindow(RawDataset target, Dataset dataset) {
+    WriteWindow(RawDataset target, SchemaPlan schemas) {
         this.target = target;
-        this.dataset = dataset;
+        this.schemas = schemas;
     }
 
-    Receiver<Row> receiver(DatasetCodec codec) {
+    Receiver<Row> receiver() {
+        DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         return new Receiver<>() {
             @Override
             public void accept(Row row, Place place) {
@@ -85,8 +86,13 @@ final class WriteWindow {
                             + " may or may not be; no later one was.",
                     cause);
         }
-        String account = savedRows == 0 ? "Nothing was saved." : saved + ", and no later one.";
-        return new TarnException(cause.code(), cause.getMessage() + ". " + account, cause);
+        return savedRows == 0
+                ? nothingSaved(cause)
+                : new TarnException(cause.code(), cause.getMessage() + ". " + saved + ", and no later one.", cause);
+    }
+
+    static TarnException nothingSaved(TarnException cause) {
+        return new TarnException(cause.code(), cause.getMessage() + ". Nothing was saved.", cause);
     }
 
     private void add(byte[] key, byte[] value, Place place) {
@@ -103,21 +109,13 @@ final class WriteWindow {
     private void send() {
         if (!writes.isEmpty() && failure == null) {
             List<Write> batch = List.copyOf(writes);
-            CompletableFuture<WriteResult> result = target.writeAsync(now -> forSameDataset(now, batch), null);
+            CompletableFuture<WriteResult> result = target.writeAsync(schemas.guard(batch), null);
             inFlight.add(new Batch(places.getFirst(), places.getLast(), batch.size(), batchBytes, result));
             bytesInFlight += batchBytes;
         }
         writes.clear();
         places.clear();
         batchBytes = 0;
-    }
-
-    /** The values name schemas of the dataset for which they were encoded. */
-    private List<Write> forSameDataset(Dataset now, List<Write> batch) {
-        if (now.getId() != dataset.getId()) {
-            throw new TarnException(ErrorCode.NOT_FOUND, "The dataset was deleted, and a new one has its name");
-        }
-        return batch;
     }
 
     private void settle(long downToBytes) {

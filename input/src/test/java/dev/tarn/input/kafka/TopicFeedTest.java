@@ -1,0 +1,217 @@
+package dev.tarn.input.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import dev.tarn.input.kafka.MessageDecoder.Change;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Crashes the feed between any two of its actions. A message's value is its offset. */
+class TopicFeedTest {
+    private static final int MESSAGES = 300;
+    private static final int KEYS_PER_PARTITION = 6;
+    private static final List<TopicPartition> PARTITIONS =
+            List.of(new TopicPartition("t", 0), new TopicPartition("t", 1));
+    private static final Map<TopicPartition, Long> ENDS =
+            Map.of(PARTITIONS.get(0), (long) MESSAGES, PARTITIONS.get(1), (long) MESSAGES);
+
+    @Test
+    void losesNothingAndTakesNoKeyBackward() {
+        for (long seed = 0; seed < 500; seed++) {
+            World world = new World(seed, true);
+            world.run();
+            assertThat(world.stepsBack).as("seed %d", seed).isZero();
+            assertThat(world.dataset).as("seed %d", seed).isEqualTo(world.lastMessages());
+        }
+    }
+
+    @Test
+    void keysDoGoBackwardWithoutTheNoteInTheCommit() {
+        int stepsBack = 0;
+        for (long seed = 0; seed < 20; seed++) {
+            World world = new World(seed, false);
+            world.run();
+            stepsBack += world.stepsBack;
+        }
+        assertThat(stepsBack).isPositive();
+    }
+
+    private static final class Crash extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private static final class World implements TopicFeed.Sink {
+        final Random random;
+        final boolean keepsNotes;
+        final int[] keys;
+        final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+        final Map<Byte, Long> dataset = new HashMap<>();
+        int stepsBack;
+
+        World(long seed, boolean keepsNotes) {
+            this.random = new Random(seed);
+            this.keepsNotes = keepsNotes;
+            this.keys = random.ints(MESSAGES, 0, KEYS_PER_PARTITION).toArray();
+        }
+
+        void run() {
+            while (true) {
+                try {
+                    TopicFeed feed = new TopicFeed(new Member(), "t", this);
+                    do {
+                        feed.step();
+                    } while (!feed.hasSaved(ENDS));
+                    return;
+                } catch (Crash expected) {
+                    // The next process starts with nothing but the commits.
+                }
+            }
+        }
+
+        Map<Byte, Long> lastMessages() {
+            Map<Byte, Long> last = new HashMap<>();
+            for (long offset = 0; offset < MESSAGES; offset++) {
+                for (TopicPartition source : PARTITIONS) {
+                    last.put(key(source, offset), offset);
+                }
+            }
+            return last;
+        }
+
+        byte key(TopicPartition source, long offset) {
+            return (byte) (source.partition() * KEYS_PER_PARTITION + keys[(int) offset]);
+        }
+
+        void mayCrash() {
+            if (random.nextInt(25) == 0) {
+                throw new Crash();
+            }
+        }
+
+        @Override
+        public Change decode(ConsumerRecord<byte[], byte[]> message) {
+            return new Change(message.key(), message.value());
+        }
+
+        @Override
+        public void write(List<Change> changes) {
+            for (Change change : changes) {
+                mayCrash();
+                long value = Longs.fromByteArray(change.value());
+                Long before = dataset.put(change.key()[0], value);
+                stepsBack += before != null && before > value ? 1 : 0;
+                if (random.nextInt(40) == 0) {
+                    throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "no answer");
+                }
+            }
+        }
+
+        @Override
+        public void settle(String reason) {}
+
+        /** Returns a random number of messages in each poll, and sometimes loses its partitions. */
+        final class Member extends MockConsumer<byte[], byte[]> {
+            final Map<TopicPartition, Long> positions = new HashMap<>();
+            final Set<TopicPartition> paused = new HashSet<>();
+            ConsumerRebalanceListener listener;
+            boolean fenced = true;
+
+            Member() {
+                super("earliest");
+            }
+
+            @Override
+            public void subscribe(Collection<String> topics, ConsumerRebalanceListener rebalances) {
+                listener = rebalances;
+            }
+
+            @Override
+            public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+                mayCrash();
+                if (fenced) {
+                    rejoin();
+                }
+                Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> polled = new HashMap<>();
+                for (TopicPartition source : PARTITIONS) {
+                    long from = positions.get(source);
+                    long to = paused.contains(source) ? from : Math.min(MESSAGES, from + random.nextInt(20));
+                    polled.put(source, new ArrayList<>());
+                    for (long offset = from; offset < to; offset++) {
+                        byte[] key = {key(source, offset)};
+                        polled.get(source)
+                                .add(new ConsumerRecord<>(
+                                        "t", source.partition(), offset, key, Longs.toByteArray(offset)));
+                    }
+                    positions.put(source, to);
+                }
+                return new ConsumerRecords<>(polled, Map.of());
+            }
+
+            void rejoin() {
+                listener.onPartitionsLost(PARTITIONS);
+                paused.clear();
+                PARTITIONS.forEach(source -> positions.put(
+                        source,
+                        commits.getOrDefault(source, new OffsetAndMetadata(0)).offset()));
+                fenced = false;
+                listener.onPartitionsAssigned(PARTITIONS);
+            }
+
+            @Override
+            public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+                fenced |= random.nextInt(20) == 0;
+                if (fenced) {
+                    throw new CommitFailedException();
+                }
+                offsets.forEach((source, commit) -> {
+                    mayCrash();
+                    commits.put(source, keepsNotes ? commit : new OffsetAndMetadata(commit.offset()));
+                });
+                mayCrash();
+            }
+
+            @Override
+            public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> sources) {
+                return Map.copyOf(commits);
+            }
+
+            @Override
+            public synchronized long position(TopicPartition source) {
+                return positions.get(source);
+            }
+
+            @Override
+            public synchronized void pause(Collection<TopicPartition> sources) {
+                paused.addAll(sources);
+            }
+
+            @Override
+            public synchronized void resume(Collection<TopicPartition> sources) {
+                paused.removeAll(sources);
+            }
+
+            @Override
+            public synchronized Set<TopicPartition> paused() {
+                return Set.copyOf(paused);
+            }
+        }
+    }
+}
