@@ -36,6 +36,11 @@ public final class Session {
         return new SessionToken(datasetId, versionFloor, positions).encode();
     }
 
+    /** One past the offset of the latest write that the session has made or seen in the partition, or 0. */
+    public synchronized long position(int partition) {
+        return partition < positions.length ? positions[partition] : 0;
+    }
+
     /** Fills in the position that each of the partitions must have reached, and returns the version floor. */
     synchronized long floors(Dataset dataset, int[] partitions, long[] minPositions) {
         check(dataset);

@@ -1,0 +1,79 @@
+package dev.tarn.verify.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tarn.client.WriteResult.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a client sent or got back. Times are on the recorder's own monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    long NO_SESSION = 0;
+    long NO_OFFSET = -1;
+
+    /**
+     * A write is recorded as UNKNOWN when it is sent, and again under the same id when its outcome is in.
+     *
+     * @param id positive, and unique among all recorders. It is the stamp that the write leaves.
+     * @param offset in the partition's stream, if it was saved
+     * @param session a session that it was made in
+     */
+    record Write(
+            long id,
+            String region,
+            long key,
+            Change change,
+            long startMs,
+            long endMs,
+            Outcome outcome,
+            long offset,
+            long session)
+            implements Event {
+        public Write ended(long atMs, Outcome result, long savedOffset) {
+            return new Write(id, region, key, change, startMs, atMs, result, savedOffset, session);
+        }
+    }
+
+    /**
+     * A batch-get that was answered. A session makes one call at a time, and stays with one recorder.
+     *
+     * @param settled whether it was sent after all faults had ended and all writers had stopped
+     */
+    record Read(
+            String region,
+            long session,
+            long startMs,
+            long endMs,
+            long version,
+            long lagMs,
+            List<Answer> answers,
+            boolean settled)
+            implements Event {}
+
+    record FailedRead(String region, long startMs, long endMs, String error) implements Event {}
+
+    /** A push of the keys below {@code keys}, whose cut was taken between the two times. */
+    record PushBegun(long pushId, long keys, long startMs, long endMs) implements Event {}
+
+    /** Recorded before the seal is sent. A push without this is dead. */
+    record PushSealed(long pushId) implements Event {}
+
+    /** The control state showed this version. Its push is 0 if it has no base. */
+    record VersionSeen(long number, long pushId, List<Long> cut, long atMs) implements Event {}
+
+    /** The outcome of comparing all replicas. */
+    record Compared(int replicas, List<String> findings) implements Event {}
+
+    /**
+     * A time in which the faults go beyond what Served or Fresh cover. No other promise can be excused.
+     *
+     * @param region whose clients are excused, or null for all
+     */
+    record Excuse(Promise promise, @Nullable String region, long startMs, long endMs) implements Event {
+        public Excuse {
+            if (promise != Promise.SERVED && promise != Promise.FRESH) {
+                throw new IllegalArgumentException(promise + " holds under any fault");
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tarn.verify.traffic;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import dev.tarn.push.TaskResult;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Event;
+import dev.tarn.verify.history.History;
+import dev.tarn.verify.history.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A push of test rows as of now, stage by stage, so that a fault can fall between any two. Start each stage when the
+ * last has completed. A rollback needs no recording: the traffic notes every version that it sees.
+ */
+public final class RecordedPush {
+    private static final long BUFFER_BYTES = 1 << 18;
+    private static final int ROWS_PER_TURN = 200;
+
+    private final PushJob job;
+    private final Loop loop;
+    private final History history;
+    private final int keys;
+    private final List<TaskResult> tasks = new ArrayList<>();
+    private int nextKey;
+
+    private RecordedPush(PushJob job, Loop loop, History history, int keys) {
+        this.job = job;
+        this.loop = loop;
+        this.history = history;
+        this.keys = keys;
+    }
+
+    /** All stages. */
+    public static CompletableFuture<PushResult> run(TarnClient client, TrafficPlan plan, Loop loop, History history) {
+        return begin(client, plan, loop, history)
+                .thenCompose(push -> push.writeUpTo(1)
+                        .thenCompose(unused -> push.seal())
+                        .thenCompose(unused -> push.job().awaitDone()));
+    }
+
+    public static CompletableFuture<RecordedPush> begin(
+            TarnClient client, TrafficPlan plan, Loop loop, History history) {
+        long startMs = loop.nowMs();
+        return PushJob.begin(client, plan.dataset(), AsOf.NOW, 0).thenApply(job -> {
+            history.add(new Event.PushBegun(job.target().pushId(), plan.keys(), startMs, loop.nowMs()));
+            return new RecordedPush(job, loop, history, plan.keys());
+        });
+    }
+
+    /** For {@code awaitDone} and {@code abort}. */
+    public PushJob job() {
+        return job;
+    }
+
+    /** Writes the rows up to this share of the keys as one task. If that fails, it may be tried again. */
+    public CompletableFuture<Void> writeUpTo(double share) {
+        TaskWriter task = job.newTask(BUFFER_BYTES);
+        int end = (int) (keys * share);
+        CompletableFuture<TaskResult> result = new CompletableFuture<>();
+        loop.execute(() -> writeRows(task, nextKey, end, result));
+        return result.thenAccept(written -> {
+            tasks.add(written);
+            nextKey = end;
+        });
+    }
+
+    /** Call it once {@code writeUpTo(1)} has completed. */
+    public CompletableFuture<Void> seal() {
+        history.add(new Event.PushSealed(job.target().pushId()));
+        return job.seal(tasks, PushJob.Option.CONFIRM);
+    }
+
+    private void writeRows(TaskWriter task, int from, int end, CompletableFuture<TaskResult> result) {
+        DatasetCodec codec = DatasetCodec.of(job.dataset());
+        long pushId = job.target().pushId();
+        CompletableFuture<Void> room = completedFuture(null);
+        int key = from;
+        for (; key < Math.min(end, from + ROWS_PER_TURN) && room.state() == Future.State.SUCCESS; key++) {
+            if (Keys.inBase(key, pushId, keys)) {
+                room = task.putAsync(Keys.bytes(key), codec.values().fromJava(Rows.fields(key, -pushId)));
+            }
+        }
+        int next = key;
+        room.thenRunAsync(
+                        () -> {
+                            if (next < end) {
+                                writeRows(task, next, end, result);
+                            } else {
+                                task.finish().thenAccept(result::complete).exceptionally(e -> fail(result, e));
+                            }
+                        },
+                        loop)
+                .exceptionally(e -> fail(result, e));
+    }
+
+    private static @Nullable Void fail(CompletableFuture<?> result, Throwable failure) {
+        result.completeExceptionally(failure);
+        return null;
+    }
+}
