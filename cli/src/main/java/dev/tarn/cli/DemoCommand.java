@@ -9,12 +9,17 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.local.Poll;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -30,7 +35,8 @@ final class DemoCommand extends Subcommand {
     @Override
     void run() throws IOException, InterruptedException {
         Path dir = Files.createTempDirectory("tarn-demo");
-        LocalCluster cluster = LocalCluster.create(dir, Layout.onFreePorts(SERVERS_PER_REGION));
+        LocalCluster cluster =
+                LocalCluster.create(dir, Layout.onFreePorts(SERVERS_PER_REGION), DemoCommand::essentials);
         cluster.tieToThisProcess();
         // A hook, so that Ctrl-C cleans up too.
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::destroy));
@@ -39,7 +45,7 @@ final class DemoCommand extends Subcommand {
         cluster.up();
         step("2. Push last night's recommendations for %,d users.".formatted(DemoData.USERS));
         Instant asOf = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-        tarn(cluster, "dataset", "create", DATASET, "--key", "user_id", "--partitions", "6");
+        tarn(cluster, "dataset", "create", DATASET, "--key", "user_id", "--partitions", "3");
         tarn(cluster, "push", DATASET, DemoData.writeNight(dir, 1).toString(), "--as-of", "1h");
         serve(cluster, DemoData.writeNight(dir, 2), asOf);
 
@@ -47,6 +53,17 @@ final class DemoCommand extends Subcommand {
         if (!screen.allWell()) {
             markFailed();
         }
+    }
+
+    /** Leaves out gateways and standby controllers, whose start would only delay the demo on a small machine. */
+    private static ClusterConfig essentials(ClusterConfig full) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (String region : full.regions()) {
+            nodes.addAll(full.nodes(Role.LOG, region));
+            nodes.add(full.nodes(Role.CONTROLLER, region).getFirst());
+            nodes.addAll(full.nodes(Role.SERVER, region));
+        }
+        return new ClusterConfig(full.id(), nodes);
     }
 
     private void serve(LocalCluster cluster, Path secondNight, Instant asOf) throws InterruptedException {

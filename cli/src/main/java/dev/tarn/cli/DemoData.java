@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DemoData {
     static final String DATASET = "recommendations";
-    static final int USERS = 50_000;
+    static final int USERS = 20_000;
     /** Users below this number get streamed updates. */
     static final int ACTIVE_USERS = 1_000;
 

@@ -17,7 +17,8 @@ import org.apache.avro.generic.GenericRecord;
 /** An application: it batch-gets on a fixed schedule, checks every value, and streams updates. */
 final class DemoTraffic implements AutoCloseable {
     static final int KEYS_PER_READ = 100;
-    static final int REQUEST_INTERVAL_MS = 20;
+    /** The whole cluster shares this machine, so a small one gets less load. */
+    static final int REQUEST_INTERVAL_MS = Runtime.getRuntime().availableProcessors() < 8 ? 100 : 20;
 
     private final RecordDataset dataset;
     private final DemoScreen screen;

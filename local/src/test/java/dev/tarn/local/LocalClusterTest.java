@@ -34,7 +34,7 @@ class LocalClusterTest {
     @Test
     void aBusyPortIsNamedAndNothingIsWritten() throws IOException {
         Layout layout = Layout.onFreePorts(1);
-        try (ServerSocket taken = new ServerSocket(layout.firstPort() + 5, 1, InetAddress.getByName(Layout.HOST))) {
+        try (ServerSocket taken = new ServerSocket(layout.firstPort() + 5, 1, InetAddress.getLoopbackAddress())) {
             assertThatThrownBy(() -> LocalCluster.create(dir, layout))
                     .hasMessageContaining("Port " + taken.getLocalPort() + ", which east-controller-1 needs");
         }
