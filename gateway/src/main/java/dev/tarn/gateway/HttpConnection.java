@@ -78,12 +78,14 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         if (!keepAlive) {
             endAfterReply();
         }
-        return completedFuture(body).thenCompose(unused -> route(head, body)).handle((reply, thrown) -> {
-            TarnException failure = thrown == null ? null : TarnException.from(thrown);
-            resources.record("http", call, startNanos, failure);
-            return (failure == null ? reply : HttpReply.error(failure))
-                    .encode(keepAlive, !head.method().equals(HttpMethod.HEAD));
-        });
+        return completedFuture(body)
+                .thenCompose(content -> route(head, content))
+                .handle((reply, thrown) -> {
+                    TarnException failure = thrown == null ? null : TarnException.from(thrown);
+                    resources.record("http", call, startNanos, failure);
+                    return (failure == null ? reply : HttpReply.error(failure))
+                            .encode(keepAlive, !head.method().equals(HttpMethod.HEAD));
+                });
     }
 
     @Override

@@ -61,26 +61,23 @@ final class RedisConnection extends Connection<RedisCommand> {
     }
 
     private @Nullable Object other(RedisCommand command) {
-        switch (command.name()) {
+        if (RedisData.WRITES.contains(command.name())) {
+            return Inputs.invalid("Not written, as it is part of a transaction: send DISCARD first");
+        }
+        return switch (command.name()) {
             case "QUIT" -> {
                 endAfterReply();
-                return Resp.OK;
+                yield Resp.OK;
             }
             case "MULTI", "EXEC", "DISCARD" -> {
                 inRefusedTransaction = command.name().equals("MULTI");
-                return command.name().equals("DISCARD")
+                yield command.name().equals("DISCARD")
                         ? Resp.OK
                         : Inputs.invalid("Tarn has no transactions: use a pipeline without MULTI");
             }
-            case "TARN.SESSION" -> {
-                return data.session(command);
-            }
-            default -> {
-                return RedisData.WRITES.contains(command.name())
-                        ? Inputs.invalid("Not written, as it is part of a transaction: send DISCARD first")
-                        : handshake.answer(command);
-            }
-        }
+            case "TARN.SESSION" -> data.session(command);
+            default -> handshake.answer(command);
+        };
     }
 
     private CompletableFuture<List<Object>> write(Deque<RedisCommand> commands) {

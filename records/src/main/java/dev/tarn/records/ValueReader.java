@@ -44,7 +44,10 @@ public final class ValueReader {
         int length = bytes.limit() - in.position();
         try {
             return records.get()
-                    .read(null, DecoderFactory.get().binaryDecoder(bytes.array(), in.position(), length, null));
+                    .read(
+                            null,
+                            DecoderFactory.get()
+                                    .binaryDecoder(bytes.array(), bytes.arrayOffset() + in.position(), length, null));
         } catch (IOException e) {
             throw Cursor.malformed(e.toString());
         }

@@ -1,0 +1,70 @@
+package dev.tarn.cli.gateway;
+
+import static dev.tarn.cli.gateway.GatewayFixture.EXAMPLES;
+import static dev.tarn.cli.gateway.GatewayFixture.REPOSITORY;
+import static dev.tarn.cli.gateway.GatewayFixture.assumeInstalled;
+import static dev.tarn.cli.gateway.GatewayFixture.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.local.Installation;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExamplesIT {
+    private final GatewayFixture tarn = new GatewayFixture();
+    private final String gateway = tarn.cluster.gateway("central").toString();
+
+    @Test
+    void curl() {
+        assumeInstalled("curl", "--version");
+        tarn.createMembers("example-curl");
+        assertThat(run(EXAMPLES.resolve("members.sh").toString(), gateway, "example-curl"))
+                .contains("\"values\":[{\"connections\":5},null]", "\"top\":[{\"key\":18,\"index\":1,\"score\":1.0}]");
+    }
+
+    @Test
+    void java() {
+        tarn.createMembers("example-java");
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        String source = EXAMPLES.resolve("Members.java").toString();
+        assertThat(run(
+                        java,
+                        "-cp",
+                        Installation.home() + "/lib/*",
+                        source,
+                        tarn.cluster.file().toString(),
+                        "west",
+                        "example-java"))
+                .contains("[{\"connections\": 5}, null]", "[Ranked[index=1, score=1.0]]");
+    }
+
+    @Test
+    void pythonAsPipInstallsIt(@TempDir Path dir) {
+        assumeInstalled("python3", "-c", "import httpx, pip, setuptools");
+        // pip builds inside the folder that it is given.
+        run("cp", "-R", REPOSITORY.resolve("python").toString(), dir + "/source");
+        run(
+                "python3",
+                "-m",
+                "pip",
+                "install",
+                "--no-index",
+                "--no-deps",
+                "--no-build-isolation",
+                "--target",
+                dir + "/site",
+                dir + "/source");
+        assertThat(dir.resolve("site/tarn/py.typed")).exists();
+
+        tarn.createMembers("example-python");
+        ProcessBuilder example =
+                new ProcessBuilder("python3", EXAMPLES.resolve("members.py").toString(), gateway, "example-python");
+        example.environment().put("PYTHONPATH", dir + "/site");
+        assertThat(run(example)).isEqualTo("""
+                [{'connections': 5}, None]
+                [Ranked(key=18, score=1.0)]
+                {'connections': 4, 'embedding': [0.0, 1.0]}
+                """);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tarn.cli.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import dev.tarn.local.Installation;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.records.Json;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
+import dev.tarn.testing.TestCluster;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+
+/** The shared cluster, as users of its gateways see it. In JSON, single quotes stand for double ones. */
+final class GatewayFixture {
+    static final Path REPOSITORY = Installation.home().getParent();
+    static final Path EXAMPLES = REPOSITORY.resolve("examples");
+
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    final TestCluster cluster = TestCluster.shared();
+
+    record Answer(int status, JsonNode body) {
+        JsonNode ok() {
+            assertThat(status).as(body.toString()).isEqualTo(200);
+            return body;
+        }
+
+        void assertRefused(int expectedStatus, String message) {
+            assertThat(status).as(body.toString()).isEqualTo(expectedStatus);
+            assertThat(body.at("/error/message").asText()).contains(message);
+        }
+    }
+
+    static JsonNode json(String text) {
+        return Json.parse(text.replace('\'', '"'));
+    }
+
+    /** A dataset with the examples' schema. */
+    void createMembers(String name, String... options) {
+        String schema = EXAMPLES.resolve("members.avsc").toString();
+        String[] create = {"dataset", "create", name, "--key", "member_id", "--partitions", "2", "--schema", schema};
+        cluster.tarn(ObjectArrays.concat(create, options, String.class));
+    }
+
+    int redisPort(String region) {
+        return cluster.config().nodes(Role.GATEWAY, region).getFirst().redisPort();
+    }
+
+    Answer post(String region, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(cluster.gateway(region).resolve("/v1/datasets/" + path))
+                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        HttpResponse<byte[]> response =
+                HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+        return new Answer(response.statusCode(), Json.parse(response.body()));
+    }
+
+    /** Writes in the east, and returns the session. */
+    String write(String dataset, String... writes) {
+        return post("east", dataset + "/write", "{'writes':[" + String.join(",", writes) + "]}")
+                .ok()
+                .get("session")
+                .asText();
+    }
+
+    /** Reads in the west. */
+    JsonNode values(String dataset, String session, String keys) {
+        return post("west", dataset + "/get", "{'keys':" + keys + ",'session':'" + session + "'}")
+                .ok()
+                .get("values");
+    }
+
+    /** Skips the test unless the command works here. */
+    static void assumeInstalled(String... command) {
+        boolean works;
+        try {
+            works = CommandRunner.run(new ProcessBuilder(command), "").exitCode() == 0;
+        } catch (UncheckedIOException notFound) {
+            works = false;
+        }
+        assumeTrue(works, "Skipped, since this fails here: " + String.join(" ", command));
+    }
+
+    /** The command must succeed. Returns its output. */
+    static String run(ProcessBuilder command) {
+        CommandResult result = CommandRunner.run(command, "");
+        assertThat(result.exitCode()).as(result.toString()).isZero();
+        return result.stdout();
+    }
+
+    static String run(String... command) {
+        return run(new ProcessBuilder(command));
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tarn.cli.gateway;
+
+import static dev.tarn.cli.gateway.GatewayFixture.assumeInstalled;
+import static dev.tarn.cli.gateway.GatewayFixture.json;
+import static dev.tarn.cli.gateway.GatewayFixture.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.records.Json;
+import dev.tarn.testing.CommandRunner;
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.protocol.ProtocolVersion;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.RedisProtocol;
+import redis.clients.jedis.Response;
+
+/** Stock Redis clients, as they come. */
+class RedisClientsIT {
+    private static final String HOST = "127.0.0.1";
+    private static final String MEMBER = "{\"connections\":3,\"embedding\":[1.0]}";
+
+    private static GatewayFixture tarn;
+    private static int port;
+
+    @BeforeAll
+    static void createDatasets() {
+        tarn = new GatewayFixture();
+        port = tarn.redisPort("east");
+        tarn.createMembers("redis");
+        tarn.cluster.tarn("dataset", "create", "redis-bytes", "--bytes", "--partitions", "2");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void jedis(RedisProtocol protocol) {
+        try (Jedis redis = connect(protocol)) {
+            assertThat(redis.set("redis:1", MEMBER)).isEqualTo("OK");
+            assertThat(redis.mget("redis:1", "redis:99")).containsExactly(MEMBER, null);
+            assertThat(redis.hset("redis:1", "connections", "4")).isEqualTo(1);
+            assertThat(redis.hmget("redis:1", "connections", "unknown")).containsExactly("4", null);
+            assertThat(redis.hgetAll("redis:1")).isEqualTo(Map.of("connections", "4", "embedding", "[1.0]"));
+
+            byte[] token = (byte[]) redis.sendCommand(() -> "TARN.SESSION".getBytes(StandardCharsets.UTF_8), "redis");
+            assertThat(tarn.values("redis", new String(token, StandardCharsets.UTF_8), "[1]"))
+                    .isEqualTo(json("[{'connections':4,'embedding':[1.0]}]"));
+
+            assertThat(redis.del("redis:1")).isEqualTo(1);
+            assertThat(redis.exists("redis:1")).isFalse();
+            assertThatThrownBy(() -> redis.incr("redis:1")).hasMessageContaining("unknown command 'INCR'");
+        }
+    }
+
+    @Test
+    void aPipelineReadsItsOwnWritesInOrder() {
+        try (Jedis redis = connect(RedisProtocol.RESP2)) {
+            Pipeline pipeline = redis.pipelined();
+            List<Response<String>> reads = new ArrayList<>();
+            for (int n = 0; n < 200; n++) {
+                pipeline.set("redis-bytes:counter", "" + n);
+                if (n % 10 == 9) {
+                    reads.add(pipeline.get("redis-bytes:counter"));
+                }
+            }
+            pipeline.sync();
+            for (int i = 0; i < reads.size(); i++) {
+                assertThat(reads.get(i).get()).isEqualTo("" + (10 * i + 9));
+            }
+        }
+    }
+
+    @Test
+    void aConnectionOutlivesItsDataset() {
+        try (Jedis redis = connect(RedisProtocol.RESP2)) {
+            for (int life = 0; life < 2; life++) {
+                tarn.createMembers("redis-again");
+                assertThat(redis.get("redis-again:1")).isNull();
+                redis.set("redis-again:1", MEMBER);
+                assertThat(redis.get("redis-again:1")).isEqualTo(MEMBER);
+                tarn.cluster.tarn("dataset", "delete", "redis-again");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lettuce(ProtocolVersion protocol) {
+        try (RedisClient client = RedisClient.create("redis://" + HOST + ":" + port)) {
+            client.setOptions(ClientOptions.builder().protocolVersion(protocol).build());
+            try (StatefulRedisConnection<String, String> connection = client.connect()) {
+                RedisCommands<String, String> redis = connection.sync();
+                redis.set("redis:2", MEMBER);
+                assertThat(redis.get("redis:2")).isEqualTo(MEMBER);
+                assertThat(redis.get("redis:99")).isNull();
+                assertThat(redis.hget("redis:2", "connections")).isEqualTo("3");
+                assertThat(redis.hgetall("redis:2")).containsOnlyKeys("connections", "embedding");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2", "3"})
+    void redisPy(String protocol) {
+        assumeInstalled("python3", "-c", "import redis");
+        String script = """
+                import redis, sys
+                r = redis.Redis(sys.argv[1], int(sys.argv[2]), protocol=int(sys.argv[3]), decode_responses=True)
+                r.hset("redis:3", mapping={"connections": 3, "embedding": "[1]"})
+                print(r.ping(), r.pipeline(transaction=False).hgetall("redis:3").get("redis:99").execute())
+                try:
+                    r.pipeline().delete("redis:3").execute()
+                except redis.ResponseError as error:
+                    print(error)
+                print(r.exists("redis:3"))
+                """;
+        assertThat(run("python3", "-c", script, HOST, "" + port, protocol))
+                .startsWith("True [{'connections': '3', 'embedding': '[1.0]'}, None]")
+                .contains("no transactions")
+                .endsWith("\n1\n");
+    }
+
+    @Test
+    void valkeyCli() {
+        assumeInstalled("valkey-cli", "--version");
+        ProcessBuilder cli = new ProcessBuilder("valkey-cli", "-3", "--json", "-h", HOST, "-p", "" + port);
+        String output = CommandRunner.run(cli, "SET redis:4 '" + MEMBER + "'\nTARN.MGET redis:4\n")
+                .stdout();
+        JsonNode reply = Json.parse(output.lines().toList().getLast());
+        assertThat(reply.fieldNames()).toIterable().containsExactly("version", "lag_ms", "session", "values");
+        assertThat(reply.at("/values/0").asText()).isEqualTo(MEMBER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET redis-bytes:__rand_int__ value", "GET redis-bytes:__rand_int__"})
+    void valkeyBenchmark(String command) {
+        assumeInstalled("valkey-benchmark", "--version");
+        String line = "valkey-benchmark -h " + HOST + " -p " + port + " -q -c 8 -P 16 -n 2000 -r 500 " + command;
+        assertThat(run(line.split(" "))).contains("requests per second");
+    }
+
+    private static Jedis connect(RedisProtocol protocol) {
+        return new Jedis(
+                new HostAndPort(HOST, port),
+                DefaultJedisClientConfig.builder()
+                        .protocol(protocol)
+                        .timeoutMillis(60_000)
+                        .build());
+    }
+}
