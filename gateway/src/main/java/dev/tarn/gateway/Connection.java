@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,9 @@ abstract class Connection<R> {
 
     private boolean inputEnded;
     private @Nullable TarnException refusal;
+
+    /** Values on their way into the next reply. The client's threads add to it. */
+    private final AtomicLong fetchedBytes = new AtomicLong();
 
     private long partialBytes;
     private long waitingBytes;
@@ -106,10 +110,25 @@ abstract class Connection<R> {
         waiting.clear();
     }
 
-    /** Refuses a large reply while clients that read slowly hold the budget. */
+    /** Counts what this connection reads against the shared budget. */
+    final Datasets metered(Datasets datasets) {
+        return new MeteredDatasets(datasets, this::holdFetched);
+    }
+
+    /** Refuses a large reply while other connections hold the budget. */
     final void checkRoom(int bytes) {
-        if (bytes > OWN_BYTES && resources.bufferedBytes.get() - chargedBytes > resources.limits.bufferBytes()) {
+        long heldByOthers = resources.bufferedBytes.get() - chargedBytes - fetchedBytes.get();
+        if (bytes > OWN_BYTES && heldByOthers > resources.limits.bufferBytes()) {
             throw overloaded("has no room for a large reply");
+        }
+    }
+
+    private void holdFetched(long bytes) {
+        if (bytes > OWN_BYTES) {
+            if (!resources.tryHold(bytes)) {
+                throw overloaded("has no room for a large reply");
+            }
+            fetchedBytes.addAndGet(bytes);
         }
     }
 
@@ -131,6 +150,7 @@ abstract class Connection<R> {
 
     private void send(ByteBuf reply, @Nullable Throwable failure) {
         answering = false;
+        resources.bufferedBytes.addAndGet(-fetchedBytes.getAndSet(0));
         if (failure != null) {
             fail(failure);
             return;

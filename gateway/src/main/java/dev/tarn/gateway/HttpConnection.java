@@ -8,6 +8,8 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -49,7 +51,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
 
     HttpConnection(SocketChannel channel, Resources resources, Datasets datasets, BrowserGuard guard) {
         super(channel, resources);
-        this.datasets = datasets;
+        this.datasets = metered(datasets);
         this.guard = guard;
     }
 
@@ -100,7 +102,9 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         String path = path(head);
         if (path.equals(OPENAPI_PATH)) {
             return completedFuture(
-                    head.method().equals(HttpMethod.GET) ? HttpReply.ok(OPENAPI) : HttpReply.wrongMethod("GET"));
+                    head.method().equals(HttpMethod.GET)
+                            ? HttpReply.ok(Unpooled.wrappedBuffer(OPENAPI))
+                            : HttpReply.wrongMethod("GET"));
         }
         Matcher match = CALL_PATH.matcher(path);
         if (!match.matches()) {
@@ -129,11 +133,23 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     private HttpReply render(Json.Content content) {
         // A saved write must never be answered with a 4xx.
         if (call.equals("write")) {
-            return HttpReply.ok(Json.write(content));
+            return HttpReply.ok(Unpooled.wrappedBuffer(Json.write(content)));
         }
-        byte[] body = Json.write(content, resources.limits.replyBytes());
-        checkRoom(body.length);
-        return HttpReply.ok(body);
+        int maxBytes = resources.limits.replyBytes();
+        ByteBuf body = channel.alloc().buffer();
+        try {
+            Json.write(content, new ByteBufOutputStream(body) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    Limits.check("The reply's size in bytes so far", (long) writtenBytes() + length, maxBytes);
+                    super.write(bytes, offset, length);
+                }
+            });
+            checkRoom(body.readableBytes());
+            return HttpReply.ok(body.retain());
+        } finally {
+            body.release();
+        }
     }
 
     private static String path(HttpRequest head) {

@@ -14,8 +14,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  *
  * @param extraHeaders whole lines
  */
-record HttpReply(HttpResponseStatus status, String extraHeaders, byte[] body) {
-    static HttpReply ok(byte[] body) {
+record HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
+    static HttpReply ok(ByteBuf body) {
         return new HttpReply(HttpResponseStatus.OK, "", body);
     }
 
@@ -35,14 +35,14 @@ record HttpReply(HttpResponseStatus status, String extraHeaders, byte[] body) {
     }
 
     ByteBuf encode(boolean keepAlive, boolean withBody) {
-        byte[] head = ("HTTP/1.1 " + status + "\r\n"
-                        + "content-type: application/json\r\n"
-                        + "x-content-type-options: nosniff\r\n"
-                        + "content-length: " + body.length + "\r\n"
-                        + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
-                        + extraHeaders + "\r\n")
-                .getBytes(US_ASCII);
-        return withBody ? Unpooled.wrappedBuffer(head, body) : Unpooled.wrappedBuffer(head);
+        String head = "HTTP/1.1 " + status + "\r\n"
+                + "content-type: application/json\r\n"
+                + "x-content-type-options: nosniff\r\n"
+                + "content-length: " + body.readableBytes() + "\r\n"
+                + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
+                + extraHeaders + "\r\n";
+        ByteBuf start = Unpooled.wrappedBuffer(head.getBytes(US_ASCII));
+        return Unpooled.wrappedBuffer(start, withBody ? body : body.clear());
     }
 
     /** Only codes that mean "nothing was written" may be a 4xx. */
@@ -61,14 +61,14 @@ record HttpReply(HttpResponseStatus status, String extraHeaders, byte[] body) {
         };
     }
 
-    private static byte[] errorBody(TarnException failure) {
-        return Json.write(json -> {
+    private static ByteBuf errorBody(TarnException failure) {
+        return Unpooled.wrappedBuffer(Json.write(json -> {
             json.writeStartObject();
             json.writeObjectFieldStart("error");
             json.writeStringField("code", failure.code().name());
             json.writeStringField("message", failure.getMessage());
             json.writeEndObject();
             json.writeEndObject();
-        });
+        }));
     }
 }

@@ -33,7 +33,7 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     RedisConnection(SocketChannel channel, Resources resources, Datasets datasets) {
         super(channel, resources);
-        data = new RedisData(datasets);
+        data = new RedisData(metered(datasets));
     }
 
     void start() {

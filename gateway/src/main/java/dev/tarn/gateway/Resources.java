@@ -42,6 +42,12 @@ final class Resources {
         return bufferedBytes.get() > limits.bufferBytes();
     }
 
+    /** One holder may go past the budget, or the largest reply could never be made. */
+    boolean tryHold(long bytes) {
+        long limit = limits.bufferBytes();
+        return bufferedBytes.getAndUpdate(held -> held > limit ? held : held + bytes) <= limit;
+    }
+
     /** The call's name must come from a fixed set. */
     void record(String protocol, String call, long startNanos, @Nullable TarnException failure) {
         if (failure != null && failure.code() == ErrorCode.INTERNAL) {

@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import static dev.tarn.gateway.TestGateway.command;
 import static dev.tarn.gateway.TestGateway.post;
 import static dev.tarn.gateway.TestGateway.send;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,24 @@ class LimitsTest {
             assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$-1");
             stalled.shutdownOutput();
             await().until(() -> gateway.gauge("buffered.bytes") == 0);
+        }
+    }
+
+    @Test
+    void fetchedValuesCountAgainstTheBudgetUntilTheirReplyIsSent() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.redis(command("SET", "blobs:k", "v".repeat(700_000)) + command("SET", "blobs:small", "v"));
+            try (Socket deaf = send(
+                            gateway.httpPort,
+                            post("blobs/get", "{'keys':['k']}").repeat(100));
+                    Socket deafToo = send(
+                            gateway.httpPort,
+                            post("blobs/get", "{'keys':['k']}").repeat(100))) {
+                await().until(() -> gateway.redis("EXISTS blobs:k\r\n").startsWith("-OVERLOADED"));
+                assertThat(gateway.redis("GET blobs:small\r\n")).isEqualTo("$1 v");
+            }
+            await().until(() -> gateway.gauge("buffered.bytes") == 0);
+            assertThat(gateway.redis("EXISTS blobs:k\r\n")).isEqualTo(":1");
         }
     }
 

@@ -20,6 +20,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 
@@ -76,24 +77,18 @@ public final class Json {
 
     /** As UTF-8. */
     public static byte[] write(Content content) {
-        return write(content, Integer.MAX_VALUE);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        write(content, out);
+        return out.toByteArray();
     }
 
-    /** Stops with TOO_LARGE as soon as the text passes the limit. */
-    public static byte[] write(Content content, long maxBytes) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream() {
-            @Override
-            public synchronized void write(byte[] bytes, int offset, int length) {
-                Limits.check("The JSON's size in bytes so far", (long) count + length, maxBytes);
-                super.write(bytes, offset, length);
-            }
-        };
+    /** As UTF-8. Closes the stream. */
+    public static void write(Content content, OutputStream out) {
         try (JsonGenerator json = MAPPER.createGenerator(out)) {
             content.writeTo(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return out.toByteArray();
     }
 
     private static String withoutJacksonAdvice(String message) {

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.local.Installation;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ExamplesIT {
+    @AutoClose
     private final GatewayFixture tarn = new GatewayFixture();
+
     private final String gateway = tarn.cluster.gateway("central").toString();
 
     @Test
@@ -41,7 +44,7 @@ class ExamplesIT {
 
     @Test
     void pythonAsPipInstallsIt(@TempDir Path dir) {
-        assumeInstalled("python3", "-c", "import httpx, pip, setuptools");
+        assumeInstalled("python3", "-c", "import httpx, setuptools, pip");
         // pip builds inside the folder that it is given.
         run("cp", "-R", REPOSITORY.resolve("python").toString(), dir + "/source");
         run(

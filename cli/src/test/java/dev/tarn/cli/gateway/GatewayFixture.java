@@ -16,15 +16,19 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The shared cluster, as users of its gateways see it. In JSON, single quotes stand for double ones. */
-final class GatewayFixture {
+final class GatewayFixture implements AutoCloseable {
     static final Path REPOSITORY = Installation.home().getParent();
     static final Path EXAMPLES = REPOSITORY.resolve("examples");
 
     private static final HttpClient HTTP = HttpClient.newHttpClient();
 
     final TestCluster cluster = TestCluster.shared();
+
+    private final List<String> created = new ArrayList<>();
 
     record Answer(int status, JsonNode body) {
         JsonNode ok() {
@@ -47,6 +51,22 @@ final class GatewayFixture {
         String schema = EXAMPLES.resolve("members.avsc").toString();
         String[] create = {"dataset", "create", name, "--key", "member_id", "--partitions", "2", "--schema", schema};
         cluster.tarn(ObjectArrays.concat(create, options, String.class));
+        created.add(name);
+    }
+
+    void createBytes(String name) {
+        cluster.tarn("dataset", "create", name, "--bytes", "--partitions", "2");
+        created.add(name);
+    }
+
+    void delete(String name) {
+        cluster.tarn("dataset", "delete", name);
+        created.remove(name);
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(created).forEach(this::delete);
     }
 
     int redisPort(String region) {

@@ -11,11 +11,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpIT {
+    @AutoClose
     private final GatewayFixture tarn = new GatewayFixture();
 
     @TempDir
@@ -99,7 +108,7 @@ class HttpIT {
         String set = "{'key':2,'set':{'tier':'pro'}}";
         tarn.post("east", name + "/write", "{'writes':[" + set + "]}").assertRefused(400, "'tier'");
 
-        push(name, "1h", "{'member_id':2,'connections':2,'embedding':[2],'tier':'free'}");
+        tarn.cluster.tarn("push", name, avroFileWithTier().toString(), "--as-of", "1h");
         assertThat(tarn.values(name, session, "[1]")).isEqualTo(json("[{'connections':1,'embedding':[],'tier':null}]"));
         assertThat(tarn.values(name, tarn.write(name, set), "[2]"))
                 .isEqualTo(json("[{'connections':2,'embedding':[2.0],'tier':'pro'}]"));
@@ -136,7 +145,7 @@ class HttpIT {
     @Test
     void opaqueValuesOfTheLargestSizeTravelAsBase64() {
         String name = "http-bytes";
-        tarn.cluster.tarn("dataset", "create", name, "--bytes", "--partitions", "1");
+        tarn.createBytes(name);
         byte[] value = new byte[16 << 20];
         new Random(1).nextBytes(value);
         String session = tarn.write(
@@ -146,6 +155,32 @@ class HttpIT {
         JsonNode values = tarn.values(name, session, "[{'base64':'/w=='},'empty']");
         assertThat(Base64.getDecoder().decode(values.get(0).asText())).isEqualTo(value);
         assertThat(values.get(1)).isEqualTo(json("''"));
+    }
+
+    private Path avroFileWithTier() throws IOException {
+        Schema schema = SchemaBuilder.record("Other")
+                .fields()
+                .requiredString("tier")
+                .requiredLong("member_id")
+                .optionalInt("connections")
+                .name("embedding")
+                .type()
+                .array()
+                .items()
+                .floatType()
+                .noDefault()
+                .endRecord();
+        Path file = dir.resolve("rows.avro");
+        try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+            writer.create(schema, file.toFile())
+                    .append(new GenericRecordBuilder(schema)
+                            .set("tier", "free")
+                            .set("member_id", 2L)
+                            .set("connections", 2)
+                            .set("embedding", List.of(2f))
+                            .build());
+        }
+        return file;
     }
 
     private void push(String dataset, String asOf, String... rows) throws IOException {

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +36,9 @@ class RedisClientsIT {
     private static final String HOST = "127.0.0.1";
     private static final String MEMBER = "{\"connections\":3,\"embedding\":[1.0]}";
 
+    @AutoClose
     private static GatewayFixture tarn;
+
     private static int port;
 
     @BeforeAll
@@ -43,7 +46,7 @@ class RedisClientsIT {
         tarn = new GatewayFixture();
         port = tarn.redisPort("east");
         tarn.createMembers("redis");
-        tarn.cluster.tarn("dataset", "create", "redis-bytes", "--bytes", "--partitions", "2");
+        tarn.createBytes("redis-bytes");
     }
 
     @ParameterizedTest
@@ -92,7 +95,7 @@ class RedisClientsIT {
                 assertThat(redis.get("redis-again:1")).isNull();
                 redis.set("redis-again:1", MEMBER);
                 assertThat(redis.get("redis-again:1")).isEqualTo(MEMBER);
-                tarn.cluster.tarn("dataset", "delete", "redis-again");
+                tarn.delete("redis-again");
             }
         }
     }

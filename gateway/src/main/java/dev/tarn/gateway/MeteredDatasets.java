@@ -1,0 +1,44 @@
+package dev.tarn.gateway;
+
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the size of each read's values on the thread that received them, before they wait in any queue. A tiny request
+ * can fetch a great deal, and its size isn't known sooner.
+ *
+ * @param fetched throws to drop the values
+ */
+record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datasets {
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
+        return datasets.read(dataset, keys, view, session).thenApply(result -> {
+            long bytes = 0;
+            for (byte[] value : result.values()) {
+                bytes += value == null ? 0 : value.length;
+            }
+            fetched.accept(bytes);
+            return result;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
+        return datasets.write(dataset, writes, session);
+    }
+
+    @Override
+    public long id(String dataset) {
+        return datasets.id(dataset);
+    }
+}
