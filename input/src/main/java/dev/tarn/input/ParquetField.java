@@ -5,6 +5,9 @@ import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.Validity;
+import dev.hardwood.row.PqList;
+import dev.hardwood.row.PqMap;
+import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -28,8 +32,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A column has one layer for each optional struct and each list or map above it. A layer tells which items are
  * null, and for a list or map, where each item's elements start in the next layer.
+ *
+ * @param fromRow converts a raw value of the library's row reader, other than null
  */
-record ParquetField(Schema schema, Binder binder) {
+record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow) {
     interface Binder {
         /** Returns the value of each item. The result stays valid when the columns move on to their next batch. */
         IntFunction<@Nullable Object> bind(ColumnReaders batch);
@@ -78,11 +84,18 @@ record ParquetField(Schema schema, Binder binder) {
     }
 
     private ParquetField orNull(SchemaNode node, Function<ColumnReader, Validity> validity) {
-        return new ParquetField(AvroTypes.nullable(schema), batch -> {
-            Validity nulls = validity.apply(firstColumn(node, batch));
-            IntFunction<@Nullable Object> values = binder.bind(batch);
-            return nulls.hasNulls() ? item -> nulls.isNull(item) ? null : values.apply(item) : values;
-        });
+        return new ParquetField(
+                AvroTypes.nullable(schema),
+                batch -> {
+                    Validity nulls = validity.apply(firstColumn(node, batch));
+                    IntFunction<@Nullable Object> values = binder.bind(batch);
+                    return nulls.hasNulls() ? item -> nulls.isNull(item) ? null : values.apply(item) : values;
+                },
+                fromRow);
+    }
+
+    private @Nullable Object convert(@Nullable Object raw) {
+        return raw == null ? null : fromRow.apply(raw);
     }
 
     private static ParquetField struct(List<SchemaNode> nodes, Position at) {
@@ -93,7 +106,7 @@ record ParquetField(Schema schema, Binder binder) {
                 at.path(),
                 nodes.stream().map(SchemaNode::name).toList(),
                 children.stream().map(ParquetField::schema).toList());
-        return new ParquetField(schema, batch -> {
+        Binder binder = batch -> {
             List<IntFunction<@Nullable Object>> fields =
                     children.stream().map(child -> child.binder.bind(batch)).toList();
             return item -> {
@@ -103,11 +116,19 @@ record ParquetField(Schema schema, Binder binder) {
                 }
                 return record;
             };
+        };
+        return new ParquetField(schema, binder, raw -> {
+            StructAccessor struct = (StructAccessor) raw;
+            GenericData.Record record = new GenericData.Record(schema);
+            for (int i = 0; i < children.size(); i++) {
+                record.put(i, children.get(i).convert(struct.isNull(i) ? null : struct.getRawValue(i)));
+            }
+            return record;
         });
     }
 
     private static ParquetField list(SchemaNode node, Position at, ParquetField element) {
-        return new ParquetField(Schema.createArray(element.schema), batch -> {
+        Binder binder = batch -> {
             int[] starts = firstColumn(node, batch).getLayerOffsets(at.layer());
             IntFunction<@Nullable Object> elements = element.binder.bind(batch);
             return item -> {
@@ -117,6 +138,13 @@ record ParquetField(Schema schema, Binder binder) {
                 }
                 return list;
             };
+        };
+        return new ParquetField(Schema.createArray(element.schema), binder, raw -> {
+            if (!(raw instanceof PqList list)) {
+                throw new TarnException(
+                        ErrorCode.INVALID, "the keys of the map " + node.name() + " must be text or integers");
+            }
+            return list.rawValues().stream().map(element::convert).toList();
         });
     }
 
@@ -128,22 +156,32 @@ record ParquetField(Schema schema, Binder binder) {
             return list(node, at, struct(entry, at.nextLayer()));
         }
         ParquetField value = of(entry.getLast(), at.nextLayer());
-        return new ParquetField(Schema.createMap(value.schema), batch -> {
+        Binder binder = batch -> {
             int[] starts = firstColumn(node, batch).getLayerOffsets(at.layer());
             IntFunction<@Nullable Object> keys = key.binder.bind(batch);
             IntFunction<@Nullable Object> values = value.binder.bind(batch);
             return item -> {
                 Map<String, @Nullable Object> map = new LinkedHashMap<>();
                 for (int i = starts[item]; i < starts[item + 1]; i++) {
-                    Object name = keys.apply(i);
-                    if (name == null) {
-                        throw new TarnException(ErrorCode.INVALID, "the map " + node.name() + " has a null key");
-                    }
-                    map.put(name.toString(), values.apply(i));
+                    map.put(keyText(node, keys.apply(i)), values.apply(i));
                 }
                 return map;
             };
+        };
+        return new ParquetField(Schema.createMap(value.schema), binder, raw -> {
+            Map<String, @Nullable Object> map = new LinkedHashMap<>();
+            for (PqMap.Entry pair : ((PqMap) raw).getEntries()) {
+                map.put(keyText(node, key.convert(pair.getRawKey())), value.convert(pair.getRawValue()));
+            }
+            return map;
         });
+    }
+
+    private static String keyText(GroupNode map, @Nullable Object key) {
+        if (key == null) {
+            throw new TarnException(ErrorCode.INVALID, "the map " + map.name() + " has a null key");
+        }
+        return key.toString();
     }
 
     private static boolean hasPlainText(Schema key) {

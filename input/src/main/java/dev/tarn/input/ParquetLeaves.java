@@ -106,10 +106,13 @@ final class ParquetLeaves {
     }
 
     private ParquetField field(Schema schema, Function<Object, Object> convert) {
-        return new ParquetField(schema, batch -> {
-            IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
-            return item -> convert.apply(values.apply(item));
-        });
+        return new ParquetField(
+                schema,
+                batch -> {
+                    IntFunction<Object> values = physicalValues(batch.getColumnReader(node.columnIndex()));
+                    return item -> convert.apply(values.apply(item));
+                },
+                raw -> convert.apply(raw instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : raw));
     }
 
     private Schema physicalSchema() {

@@ -1,16 +1,23 @@
 package dev.tarn.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
@@ -21,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a Parquet file in batches of columns. The library's own row reader sizes its batches without regard to the
- * length of values, and runs out of memory on large ones.
+ * length of values, and runs out of memory on large ones. It serves only for a file with a repeated field outside any
+ * list or map, whose values the column reader drops.
  */
 final class ParquetRows implements ChunkReader<GenericRecord> {
     /** Logging forgets the level of a logger that nothing refers to. */
@@ -42,6 +50,8 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     private final ParquetField root;
     private final long rows;
     private final @Nullable ColumnReaders columns;
+    private final int batchRows;
+    private final @Nullable RowReader byRow;
     private long rowsRead;
 
     ParquetRows(String name, Path path) throws IOException {
@@ -52,11 +62,23 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         // Some writers leave the file's own row count at 0.
         List<RowGroup> groups = file.getFileMetaData().rowGroups();
         rows = groups.stream().mapToLong(RowGroup::numRows).sum();
-        columns = rows == 0
+        batchRows = batchRows(groups);
+        byRow = hasBareRepeatedField(file.getFileSchema().getRootNode()) ? file.rowReader() : null;
+        columns = rows == 0 || byRow != null
                 ? null
                 : file.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(batchRows(groups))
+                        .batchSize(batchRows)
                         .build();
+    }
+
+    private static boolean hasBareRepeatedField(SchemaNode node) {
+        if (!(node instanceof GroupNode group)) {
+            return false;
+        }
+        boolean wraps = group.isList() || group.isMap();
+        return group.children().stream()
+                .anyMatch(child ->
+                        (!wraps && child.repetitionType() == RepetitionType.REPEATED) || hasBareRepeatedField(child));
     }
 
     static Schema schema(Path path) throws IOException {
@@ -80,6 +102,14 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
 
     @Override
     public @Nullable Chunk<GenericRecord> next() {
+        if (byRow != null && byRow.hasNext()) {
+            List<Object> batch = new ArrayList<>();
+            while (batch.size() < batchRows && byRow.hasNext()) {
+                byRow.next();
+                batch.add(root.fromRow().apply(byRow));
+            }
+            return chunk(batch.size(), batch::get);
+        }
         if (columns == null || !columns.nextBatch()) {
             if (rowsRead != rows) {
                 throw new TarnException(
@@ -87,14 +117,16 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
             }
             return null;
         }
-        IntFunction<@Nullable Object> values = root.binder().bind(columns);
-        int count = columns.getRecordCount();
+        return chunk(columns.getRecordCount(), root.binder().bind(columns));
+    }
+
+    private Chunk<GenericRecord> chunk(int count, IntFunction<@Nullable Object> values) {
         long first = rowsRead + 1;
         rowsRead += count;
         return action -> {
             for (int i = 0; i < count; i++) {
                 int row = i;
-                action.accept(Place.row(name, first + row), () -> (GenericRecord) values.apply(row));
+                action.accept(Place.row(name, first + row), () -> (GenericRecord) requireNonNull(values.apply(row)));
             }
         };
     }
@@ -106,7 +138,8 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
 
     @Override
     public void close() throws IOException {
-        try (file) {
+        try (file;
+                byRow) {
             if (columns != null) {
                 columns.close();
             }

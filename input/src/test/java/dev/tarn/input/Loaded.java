@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.SchemaPlan;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.avro.Schema;
 
 /** What a dataset would hold after a push of some files: each key's text, and its value as JSON. */
 record Loaded(Dataset dataset, Map<String, String> rows) {
@@ -27,15 +27,7 @@ record Loaded(Dataset dataset, Map<String, String> rows) {
     static Loaded from(Dataset before, Path path) {
         try (InputFiles files = InputFiles.find(List.of(path))) {
             Input input = new Input(files, before);
-            Dataset dataset = before;
-            for (Schema schema : input.schemas().keySet()) {
-                DatasetCodec codec = DatasetCodec.of(dataset);
-                if (!codec.isBytes() && codec.schemas().find(schema).isEmpty()) {
-                    dataset = dataset.toBuilder()
-                            .addSchemas(codec.schemas().evolve(schema))
-                            .build();
-                }
-            }
+            Dataset dataset = new SchemaPlan(before, input.schemas()).dataset();
             DatasetCodec codec = DatasetCodec.of(dataset);
             Map<String, String> rows = new ConcurrentSkipListMap<>();
             Receiver<Row> collect = (row, place) -> {
