@@ -41,7 +41,8 @@ public final class ServerNode implements AutoCloseable {
                 lane(cluster, "bulk"),
                 pool("slow"),
                 meters,
-                Boolean.parseBoolean(System.getenv(UNLIMITED_BUDGETS)));
+                Boolean.parseBoolean(System.getenv(UNLIMITED_BUDGETS)),
+                Resources.Sizes.DEFAULT);
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
         core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros);

@@ -69,7 +69,7 @@ final class TestServer implements Transport {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
         Resources.Lane lane = new Resources.Lane(this, work);
-        Resources resources = new Resources(loop, log, lane, lane, work, meters, false);
+        Resources resources = new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT);
         process = new Process(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> 0),
                 new ReadService(catalog, loop, work, meters));

@@ -42,7 +42,12 @@ public final class FeedServer {
             return outbound.run(
                     Budget.Use.REBUILD,
                     Timing.BULK_PATIENCE_MS,
-                    () -> read(replica, from, arrivedMs, resources.bulk().work(), Timing.BULK_CHUNK_BYTES),
+                    () -> read(
+                            replica,
+                            from,
+                            arrivedMs,
+                            resources.bulk().work(),
+                            resources.sizes().bulkChunk()),
                     Reply::getSerializedSize);
         }
         long freshAsOfMs = replica.view().freshAsOfMs();
@@ -50,8 +55,12 @@ public final class FeedServer {
                 .until(
                         () -> replica.position() > from || replica.view().freshAsOfMs() > freshAsOfMs,
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
-                .thenCompose(
-                        news -> read(replica, from, arrivedMs, resources.live().work(), Timing.LIVE_CHUNK_BYTES));
+                .thenCompose(news -> read(
+                        replica,
+                        from,
+                        arrivedMs,
+                        resources.live().work(),
+                        resources.sizes().liveChunk()));
     }
 
     private static CompletableFuture<Reply> read(
@@ -92,7 +101,7 @@ public final class FeedServer {
                 () -> replica.use(
                         hosted.activity(),
                         resources.bulk().work(),
-                        () -> reply(base.read(from, Timing.BULK_CHUNK_BYTES))),
+                        () -> reply(base.read(from, resources.sizes().bulkChunk()))),
                 Reply::getSerializedSize);
     }
 

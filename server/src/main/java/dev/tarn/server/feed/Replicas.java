@@ -131,7 +131,9 @@ public final class Replicas {
             return;
         }
         Path dir = host.disk().streamDir(id);
-        activity.call(resources.slowWork(), () -> StreamStore.open(dir, StreamStore.DEFAULT_SEGMENT_BYTES))
+        activity.call(
+                        resources.slowWork(),
+                        () -> StreamStore.open(dir, resources.sizes().segment()))
                 .whenComplete((stream, failure) -> {
                     if (failure != null) {
                         notOpened(id, TarnException.from(failure));

@@ -1,6 +1,6 @@
 package dev.tarn.server.feed;
 
-/** The times and sizes of the feed. They decide how soon a fault is routed around, and never what is applied. */
+/** The times of the feed. They decide how soon a fault is routed around, and never what is applied. */
 final class Timing {
     /** How long a source holds a poll when it has nothing new. */
     static final int POLL_WAIT_MS = 700;
@@ -18,8 +18,6 @@ final class Timing {
     static final long BULK_PATIENCE_MS = 2_000;
 
     static final long BULK_TIMEOUT_MS = 6_000;
-    static final int LIVE_CHUNK_BYTES = 1 << 20;
-    static final int BULK_CHUNK_BYTES = 2 << 20;
 
     private Timing() {}
 }

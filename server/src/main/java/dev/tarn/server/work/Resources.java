@@ -3,6 +3,7 @@ package dev.tarn.server.work;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.store.StreamStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 
@@ -15,8 +16,20 @@ import java.util.concurrent.Executor;
  * @param unlimitedBudgets lets copies run as fast as they can, to show what the budgets prevent
  */
 public record Resources(
-        Loop loop, Log log, Lane live, Lane bulk, Executor slowWork, MeterRegistry meters, boolean unlimitedBudgets) {
+        Loop loop,
+        Log log,
+        Lane live,
+        Lane bulk,
+        Executor slowWork,
+        MeterRegistry meters,
+        boolean unlimitedBudgets,
+        Sizes sizes) {
 
     /** A way to other nodes, and threads for short blocking jobs. */
     public record Lane(Transport transport, Executor work) {}
+
+    /** In bytes: a stream store's largest segment, and a chunk of the live feed and of a copy. */
+    public record Sizes(int segment, int liveChunk, int bulkChunk) {
+        public static final Sizes DEFAULT = new Sizes(StreamStore.DEFAULT_SEGMENT_BYTES, 1 << 20, 2 << 20);
+    }
 }
