@@ -204,6 +204,10 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <environmentVariables>
+              <!-- Test clusters are too short-lived to repay the optimising compiler. -->
+              <TARN_CROWDED>1</TARN_CROWDED>
+            </environmentVariables>
             <systemPropertyVariables>
               <tarn.home>${maven.multiModuleProjectDirectory}/build</tarn.home>
             </systemPropertyVariables>

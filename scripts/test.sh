@@ -4,6 +4,8 @@ set -euo pipefail
 shopt -s nullglob
 cd "$(dirname "$0")/.."
 
+readonly LOG=build/test.log
+
 json=false
 exec 3>&1
 if [[ ${1:-} == --json ]]; then
@@ -30,7 +32,9 @@ test_everything() {
   "${maven[@]}" --quiet spotless:check || status=1
   # Error Prone sees only what is compiled again.
   rm -rf ./*/target/classes ./*/target/test-classes
-  "${maven[@]}" -Plint verify || status=1
+  "${maven[@]}" -Plint verify | tee $LOG || status=1
+  # A warning fails the run here rather than in the compiler, so that the tests still run.
+  if grep '^\[WARNING\] .*\.java:' $LOG; then status=1; fi
 }
 
 test_classes() {

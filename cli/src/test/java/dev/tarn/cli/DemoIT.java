@@ -59,6 +59,8 @@ class DemoIT {
     private ProcessBuilder demo() {
         ProcessBuilder demo = CommandRunner.tarn("demo", "--json");
         demo.environment().put("TARN_JAVA_OPTS", "-Djava.io.tmpdir=" + temp);
+        // With the JVM flags that a user of this machine gets.
+        demo.environment().remove("TARN_CROWDED");
         return demo;
     }
 

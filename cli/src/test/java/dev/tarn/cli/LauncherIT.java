@@ -32,10 +32,10 @@ class LauncherIT {
 
     @Test
     void theUsersJvmFlagsOverrideTheDefaults() {
-        ProcessBuilder command = CommandRunner.tarn("server", "--help");
-        command.environment().put("TARN_JAVA_OPTS", "-Xmx100m -XX:+UseParallelGC -XX:+PrintCommandLineFlags");
+        ProcessBuilder command = CommandRunner.tarn("status", "--help");
+        command.environment().put("TARN_JAVA_OPTS", "-Xmx32m -XX:+UseParallelGC -XX:+PrintCommandLineFlags");
         CommandResult result = CommandRunner.run(command, "");
         assertThat(result.exitCode()).isZero();
-        assertThat(result.stderr()).contains("-XX:MaxHeapSize=104857600", "-XX:+UseParallelGC");
+        assertThat(result.stderr()).contains("-XX:MaxHeapSize=33554432", "-XX:+UseParallelGC");
     }
 }
