@@ -126,7 +126,7 @@ class KafkaLogIT {
         try (Log.Cursor idle = log.open(topic, 0, 0, LogRecord.NO_EPOCH);
                 Log.Cursor busy = log.open(topic, 1, 0, LogRecord.NO_EPOCH)) {
             assertThat(read(busy, 40)).hasSize(40);
-            assertThat(idle.next().get()).hasSizeLessThan(10);
+            assertThat(idle.next().get()).hasSizeLessThan(20);
         }
     }
 

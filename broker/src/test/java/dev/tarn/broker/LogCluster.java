@@ -62,12 +62,8 @@ final class LogCluster implements AutoCloseable {
         start(true, nodes);
     }
 
-    /** Starts stock Kafka, with the same settings, on directories that are already formatted. */
-    void startUnguarded(int... nodes) throws IOException {
-        start(false, nodes);
-    }
-
-    private void start(boolean guarded, int[] nodes) throws IOException {
+    /** Without the guard it is stock Kafka, with the same settings, on directories that are already formatted. */
+    void start(boolean guarded, int... nodes) throws IOException {
         for (int node : nodes) {
             Files.deleteIfExists(root.resolve(name(node) + ".ready"));
             ProcessBuilder builder = new ProcessBuilder(
@@ -132,6 +128,12 @@ final class LogCluster implements AutoCloseable {
     void backUp(int node) throws IOException, InterruptedException {
         Utils.delete(Path.of(dir(node) + ".old").toFile());
         run("cp", "-a", dir(node).toString(), dir(node) + ".old");
+    }
+
+    void backUpWhileRunning(int node) throws IOException, InterruptedException {
+        signal("STOP", node);
+        backUp(node);
+        signal("CONT", node);
     }
 
     void restoreBackup(int node) throws IOException, InterruptedException {

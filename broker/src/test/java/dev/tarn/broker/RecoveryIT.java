@@ -3,8 +3,6 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.annotation.Retention;
-import java.lang.annotation.RetentionPolicy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +13,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Crashes and bad disks under a running producer. {@code -Dtarn.long=true} adds the slower cases. */
+/** Crashes and bad disks under a running producer. */
 @Timeout(400)
 class RecoveryIT {
     private static final AtomicInteger PORTS = new AtomicInteger(12100);
@@ -29,11 +26,6 @@ class RecoveryIT {
 
     private LogCluster cluster;
     private Writer writer;
-
-    @Retention(RetentionPolicy.RUNTIME)
-    @Test
-    @EnabledIfSystemProperty(named = "tarn.long", matches = "true")
-    @interface LongTest {}
 
     @BeforeEach
     void start() throws Exception {
@@ -69,9 +61,17 @@ class RecoveryIT {
         assertNothingLost(wiped);
     }
 
+    /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */
     @Test
-    void anOldCopyAndALaggingNodeWaitForTheOnlyWholeDisk() throws Exception {
-        leaveNodeOneWithTheOnlyWholeDisk();
+    void anOldCleanCopyAndALaggingNodeWaitForTheOnlyWholeDisk() throws Exception {
+        cluster.stopCleanly(0);
+        cluster.backUp(0);
+        cluster.kill(2);
+        cluster.start(0);
+        writer.awaitProgress();
+        cluster.kill(0, 1);
+        cluster.restoreBackup(0);
+
         cluster.start(0, 2);
         awaitOutput(0, "this disk is a copy");
         assertThat(cluster.ready(0)).isFalse();
@@ -80,28 +80,30 @@ class RecoveryIT {
         assertNothingLost(0);
     }
 
-    /** The same faults as above, to show that they do harm and that the check sees it. */
     @LongTest
-    void withoutTheGuardAnOldCopyLosesSavedRecords() throws Exception {
-        leaveNodeOneWithTheOnlyWholeDisk();
-        cluster.startUnguarded(0, 2);
-        cluster.awaitReady(0, 2);
-        cluster.startUnguarded(1);
-        writer.awaitProgress();
+    void anOldSnapshotThatReturnsLastLosesNothing() throws Exception {
+        returnLastWithAnOldSnapshot(true);
+        assertNothingLost(0);
+    }
+
+    /** The same faults, to show that they do harm and that the check sees it. */
+    @Test
+    void withoutTheGuardItLosesSavedRecords() throws Exception {
+        returnLastWithAnOldSnapshot(false);
         long lost = writer.lostAsSeenFrom("east");
         System.out.println("Without the guard, " + lost + " of " + writer.savedCount() + " saved records were lost");
         assertThat(lost).isPositive();
     }
 
-    /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */
-    private void leaveNodeOneWithTheOnlyWholeDisk() throws Exception {
-        cluster.stopCleanly(0);
-        cluster.backUp(0);
-        cluster.kill(2);
-        cluster.start(0);
-        writer.awaitProgress();
-        cluster.kill(0, 1);
-        cluster.restoreBackup(0);
+    /** Kafka takes the last to return for the last leader. */
+    private void returnLastWithAnOldSnapshot(boolean guarded) throws Exception {
+        snapshotWhileRunning(0);
+        cluster.kill(0, 1, 2);
+        cluster.restoreSnapshot(0);
+        cluster.start(guarded, 1, 2);
+        cluster.awaitReady(1, 2);
+        cluster.start(guarded, 0);
+        awaitWhole();
     }
 
     @Test
@@ -132,9 +134,7 @@ class RecoveryIT {
     }
 
     private void snapshotWhileRunning(int node) throws Exception {
-        cluster.signal("STOP", node);
-        cluster.backUp(node);
-        cluster.signal("CONT", node);
+        cluster.backUpWhileRunning(node);
         awaitWhole();
         writer.awaitProgress();
     }
@@ -258,5 +258,6 @@ class RecoveryIT {
 
     private void assertNothingLost(int readerNode) throws Exception {
         assertThat(writer.lostAsSeenFrom(LogCluster.REGIONS.get(readerNode))).isZero();
+        writer.awaitFollowedWithoutGaps();
     }
 }

@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Appends numbered records to every partition all the time, and remembers which were acknowledged where. */
+/** Appends numbered records to every partition all the time, follows them, and remembers which were saved where. */
 final class Writer implements AutoCloseable {
     static final Topic TOPIC = Topic.stream(1);
     static final int PARTITIONS = 6;
@@ -36,6 +36,8 @@ final class Writer implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final AtomicLong numbers = new AtomicLong();
     private final Queue<Saved> saved = new ConcurrentLinkedQueue<>();
+    private final Set<Saved> followed = ConcurrentHashMap.newKeySet();
+    private final Queue<Throwable> followFailures = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Long> lastSaved = new ConcurrentHashMap<>();
     private final AtomicLong longestWaitNanos = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
@@ -46,7 +48,30 @@ final class Writer implements AutoCloseable {
             admin.create(TOPIC, PARTITIONS).get();
         }
         log = new KafkaLog(cluster, "east");
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            follow(partition, log.open(TOPIC, partition, 0, LogRecord.NO_EPOCH));
+        }
         timer.scheduleWithFixedDelay(this::append, 0, 2, TimeUnit.MILLISECONDS);
+    }
+
+    private void follow(int partition, Log.Cursor cursor) {
+        cursor.next().whenComplete((records, failure) -> {
+            if (failure != null) {
+                followFailures.add(failure);
+                return;
+            }
+            records.forEach(
+                    record -> followed.add(new Saved(partition, record.offset(), Longs.fromByteArray(record.value()))));
+            follow(partition, cursor);
+        });
+    }
+
+    /** Checks the cursors that have been open through every fault. */
+    void awaitFollowedWithoutGaps() {
+        List<Saved> expected = List.copyOf(saved);
+        LogCluster.eventually(
+                "the cursors catch up", () -> !followFailures.isEmpty() || followed.containsAll(expected));
+        assertThat(followFailures).isEmpty();
     }
 
     private void append() {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
 public final class KafkaClients {
     private static final int ADMIN_TIMEOUT_MS = 15_000;
+    private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
 
     private final ClusterConfig cluster;
 
@@ -43,10 +44,13 @@ public final class KafkaClients {
         // The appender does the waiting, so that a topic that is missing holds up no other.
         settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 0);
         settings.put(ProducerConfig.LINGER_MS_CONFIG, 1);
+        // A partition moves one batch per round trip, so batches must be able to grow large, while a heartbeat
+        // for each of many partitions must not reserve a whole batch each.
         settings.put(ProducerConfig.BATCH_SIZE_CONFIG, lane.batchBytes);
+        settings.put(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG, "incremental");
         settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, lane.requestsInFlight);
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaLayout.MAX_BATCH_BYTES);
-        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(8, KafkaLayout.MAX_BATCH_BYTES, 256 << 20));
+        settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(12, MIN_BUFFER_BYTES, 256 << 20));
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
@@ -59,7 +63,7 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
         // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it.
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
-        settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.max(1 << 20, lane.batchBytes));
+        settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, lane.batchBytes);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);

@@ -3,9 +3,9 @@ package dev.tarn.log;
 /** Pushes get Kafka clients of their own, so that they never queue ahead of the stream. */
 enum Lane {
     /** Gives up on a silent broker early, and outlasts one failover. */
-    LIVE(2_000, 15_000, 256 << 10, 1),
+    LIVE(2_000, 15_000, 1 << 20, 1),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. */
-    BULK(15_000, 180_000, 2 << 20, 4);
+    BULK(15_000, 180_000, 4 << 20, 4);
 
     final int requestTimeoutMs;
     final int deliveryTimeoutMs;
