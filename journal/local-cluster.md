@@ -18,7 +18,7 @@ CPU seconds for a controller's first seconds, with the serial collector and only
 | Higher compile thresholds | 2.5 | A slower warm-up |
 | The interpreter alone | 3.2 | |
 
-Venice's integration tests run all roles inside one JVM, which is the cheapest, but can't kill or pause one node.
+Running all roles inside one JVM would be cheapest, but then no single node could be killed or paused.
 
 **Choice.** No cache: on a fresh clone, making it takes back much of what it saves, and it would slow every rebuild.
 It remains the next step for a packaged release, which is built once. Instead:

@@ -1,6 +1,7 @@
 package dev.tarn.cli;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,7 +10,9 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Quota;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,8 +189,14 @@ final class DatasetCommand {
     }
 
     private static String readSchema(String fileOrJson) throws IOException {
-        return fileOrJson.stripLeading().startsWith("{")
-                ? fileOrJson
-                : Files.readString(Path.of(fileOrJson)).replaceFirst("^\uFEFF", "");
+        if (fileOrJson.stripLeading().startsWith("{")) {
+            return fileOrJson;
+        }
+        Path file = Path.of(fileOrJson);
+        if (Files.isDirectory(file)) {
+            throw new TarnException(ErrorCode.INVALID, file + " is a folder, not a schema file");
+        }
+        // Bytes that aren't UTF-8 are left for the schema's parser to refuse. A byte order mark is dropped.
+        return new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "");
     }
 }

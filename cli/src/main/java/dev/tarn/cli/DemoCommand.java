@@ -31,6 +31,7 @@ final class DemoCommand extends Subcommand {
     private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
 
     private final DemoScreen screen = new DemoScreen(this::show);
+    private volatile boolean ended;
 
     @Override
     void run() throws IOException, InterruptedException {
@@ -39,7 +40,7 @@ final class DemoCommand extends Subcommand {
                 LocalCluster.create(dir, Layout.onFreePorts(SERVERS_PER_REGION), DemoCommand::essentials);
         cluster.tieToThisProcess();
         // A hook, so that Ctrl-C cleans up too.
-        Runtime.getRuntime().addShutdownHook(new Thread(cluster::destroy));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> end(cluster)));
 
         show("1. Start three regions: " + cluster.nodes().size() + " processes on this machine.");
         cluster.up();
@@ -107,11 +108,18 @@ final class DemoCommand extends Subcommand {
         }
     }
 
+    private void end(LocalCluster cluster) {
+        ended = true;
+        cluster.destroy();
+    }
+
     private void step(String title) {
         show("\n" + title);
     }
 
     private void show(String line) {
-        (json() ? System.err : System.out).println(line);
+        if (!ended) {
+            (json() ? System.err : System.out).println(line);
+        }
     }
 }

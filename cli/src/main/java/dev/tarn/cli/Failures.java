@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -28,7 +29,7 @@ record Failures(Tarn options) implements IParameterExceptionHandler, IExecutionE
         options.json |= Arrays.asList(args).contains("--json");
         report(command, new TarnException(ErrorCode.INVALID, String.valueOf(failure.getMessage())));
         if (UnmatchedArgumentException.printSuggestions(failure, command.getErr())
-                || command.getSubcommands().isEmpty()) {
+                || command.getCommand() instanceof Callable) {
             command.getErr().println("See: " + command.getCommandSpec().qualifiedName() + " --help");
         } else {
             command.usage(command.getErr());
@@ -44,7 +45,7 @@ record Failures(Tarn options) implements IParameterExceptionHandler, IExecutionE
     }
 
     private void report(CommandLine command, TarnException failure) {
-        command.getErr().println("tarn: " + failure.getMessage());
+        command.getErr().println("tarn: " + failure.getMessage().replaceAll("\\s*\\R\\s*", " "));
         if (options.json) {
             ObjectNode document = Output.object();
             document.putObject("error").put("code", failure.code().name()).put("message", failure.getMessage());

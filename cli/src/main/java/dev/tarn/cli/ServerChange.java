@@ -3,6 +3,8 @@ package dev.tarn.cli;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Admin;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -38,6 +40,10 @@ abstract class ServerChange extends AdminCommand {
     static final class Remove extends ServerChange {
         @Override
         void run(Admin admin) {
+            // The fold accepts an unknown name, so that a resent command is harmless.
+            if (!admin.state().containsServers(server)) {
+                throw new TarnException(ErrorCode.NOT_FOUND, "The cluster has no server named " + server);
+            }
             await(admin.removeServer(server));
             print(Output.object().put("removed", server), "Removed " + server + ".");
         }

@@ -82,6 +82,7 @@ class AdminCommandsIT {
         assertThat(regions.findValuesAsText("state")).containsExactly("drained", "healthy", "healthy");
         assertThat(regions.at("/2/drained/0").asText()).isEqualTo("west-server-4");
         assertFails("north", "region", "drain", "north");
+        assertFails("no server named ghost", "server", "remove", "ghost");
     }
 
     private void assertFails(String message, String... args) {
