@@ -1,9 +1,9 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,7 @@ final class RunningGet {
     private final ReadRequest request;
     private final Batch batch;
     private final BatchGet get;
+    private final List<PartCall> calls = new ArrayList<>();
 
     private volatile boolean ended;
     /** A request gets a timer only once it has outlived a sweep. */
@@ -55,7 +56,7 @@ final class RunningGet {
     /** Applies an event and does what follows from it. Returns the number of parts sent. */
     private int step(long nowMs, Runnable event) {
         VersionRead read;
-        List<Part> parts = List.of();
+        List<PartCall> started = List.of();
         Runnable ending;
         synchronized (this) {
             if (ended) {
@@ -65,7 +66,7 @@ final class RunningGet {
                 event.run();
                 ending = ending();
                 if (ending == null) {
-                    parts = get.next(nowMs);
+                    started = newCalls(get.next(nowMs));
                     setTimer(nowMs);
                 }
             } catch (RuntimeException e) {
@@ -73,17 +74,33 @@ final class RunningGet {
             }
             read = get.read();
             ended = ending != null;
-            if (ended && timer != null) {
-                timer.cancel();
+            if (ended) {
+                letGo();
             }
         }
         if (ending != null) {
             ending.run();
         }
-        for (Part part : parts) {
-            send(read, part, nowMs);
+        for (PartCall call : started) {
+            send(call, read.version, nowMs);
         }
-        return parts.size();
+        return started.size();
+    }
+
+    private List<PartCall> newCalls(List<Part> parts) {
+        List<PartCall> started = new ArrayList<>(parts.size());
+        for (Part part : parts) {
+            started.add(new PartCall(this, get.read(), part, reader.loop, request.deadlineMs()));
+        }
+        calls.addAll(started);
+        return started;
+    }
+
+    private void letGo() {
+        calls.forEach(PartCall::detach);
+        if (timer != null) {
+            timer.cancel();
+        }
     }
 
     /** How the request ends, if it does now. */
@@ -121,38 +138,19 @@ final class RunningGet {
         }
     }
 
-    private void send(VersionRead read, Part part, long nowMs) {
-        Peer peer = part.peer();
+    private void send(PartCall call, long version, long nowMs) {
+        Peer peer = call.part.peer();
         peer.inFlight.incrementAndGet();
         var unused = reader.transport
-                .get(peer.address, batch.requestFor(part, read.version), request.deadlineMs() - nowMs)
-                .whenComplete((reply, failure) -> {
-                    peer.inFlight.decrementAndGet();
-                    if (failure == null) {
-                        onReply(read, part, reply);
-                    } else {
-                        onFailure(read, part, TarnException.from(failure));
-                    }
-                });
+                .get(peer.address, batch.requestFor(call.part, version), request.deadlineMs() - nowMs)
+                .whenComplete(call);
     }
 
-    private void onReply(VersionRead read, Part part, GetReply reply) {
-        long nowMs = reader.loop.nowMs();
-        part.peer().heard(nowMs);
-        if (part.waitMs == 0) {
-            part.peer().pace.record(nowMs - part.sentMs);
-        }
+    void onReply(VersionRead read, Part part, GetReply reply, long nowMs) {
         step(nowMs, () -> get.onReply(read, part, reply, nowMs));
     }
 
-    private void onFailure(VersionRead read, Part part, TarnException failure) {
-        long nowMs = reader.loop.nowMs();
-        if (failure.code() != ErrorCode.UNAVAILABLE) {
-            part.peer().heard(nowMs);
-        } else if (nowMs < request.deadlineMs()) {
-            // A call that merely ran out of its caller's time says nothing about the server.
-            part.peer().suspect(Penalty.DOWN, nowMs);
-        }
+    void onFailure(VersionRead read, Part part, TarnException failure, long nowMs) {
         step(nowMs, () -> get.onFailure(read, part, failure, nowMs));
     }
 }

@@ -1,0 +1,63 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part that awaits its server's answer. A hedge outlives its request, and its answer still tells about the server. It
+ * lets go of the request then, or a slow server would keep the values of every finished request on the heap.
+ */
+final class PartCall implements BiConsumer<GetReply, @Nullable Throwable> {
+    private record Owner(RunningGet get, VersionRead read) {}
+
+    final Part part;
+
+    private final Loop loop;
+    private final long deadlineMs;
+    private volatile @Nullable Owner owner;
+
+    PartCall(RunningGet get, VersionRead read, Part part, Loop loop, long deadlineMs) {
+        this.part = part;
+        this.loop = loop;
+        this.deadlineMs = deadlineMs;
+        owner = new Owner(get, read);
+    }
+
+    void detach() {
+        owner = null;
+    }
+
+    @Override
+    public void accept(GetReply reply, @Nullable Throwable thrown) {
+        long nowMs = loop.nowMs();
+        TarnException failure = thrown == null ? null : TarnException.from(thrown);
+        judgePeer(failure, nowMs);
+        Owner waiting = owner;
+        if (waiting == null) {
+            return;
+        }
+        if (failure == null) {
+            waiting.get().onReply(waiting.read(), part, reply, nowMs);
+        } else {
+            waiting.get().onFailure(waiting.read(), part, failure, nowMs);
+        }
+    }
+
+    private void judgePeer(@Nullable TarnException failure, long nowMs) {
+        Peer peer = part.peer();
+        peer.inFlight.decrementAndGet();
+        if (failure == null || failure.code() != ErrorCode.UNAVAILABLE) {
+            peer.heard(nowMs);
+        } else if (nowMs < deadlineMs) {
+            // A call that merely ran out of its caller's time says nothing about the server.
+            peer.suspect(Penalty.DOWN, nowMs);
+        }
+        if (failure == null && part.waitMs == 0) {
+            peer.pace.record(nowMs - part.sentMs);
+        }
+    }
+}
