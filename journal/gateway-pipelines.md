@@ -18,3 +18,8 @@ once, ahead of the answers to earlier pipelined requests, and a client could tak
 
 **MULTI.** An error for `MULTI` alone is not enough. Clients send the whole transaction without waiting, so its writes
 would be saved while the caller is told that it failed. Writes are refused until `EXEC` or `DISCARD`.
+
+**Memory.** The first budget counted requests and rendered replies. Forty concurrent reads of one 16 MiB value still ran a
+gateway with a 400 MB heap out of memory. Counting values as they arrive, and rendering off the heap, was not enough
+either: unanswered hedges in the client kept finished requests alive. With both fixed, the same gateway lived through
+three bursts of 100 such reads, answering 5 to 7 of each and refusing the rest as `OVERLOADED`.

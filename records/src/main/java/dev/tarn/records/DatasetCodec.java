@@ -1,7 +1,5 @@
 package dev.tarn.records;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.View;
@@ -14,8 +12,7 @@ import java.util.List;
 public final class DatasetCodec {
     private record Definition(DatasetSpec spec, List<String> schemas) {}
 
-    private static final Cache<Definition, DatasetCodec> CACHE =
-            CacheBuilder.newBuilder().maximumSize(1024).build();
+    private static final Memo<Definition, DatasetCodec> CODECS = Memo.byValue(DatasetCodec::new);
 
     private final Schemas schemas;
     private final KeyCodec keys;
@@ -31,8 +28,7 @@ public final class DatasetCodec {
 
     /** Codecs are cached, so this is cheap enough to call once per request. */
     public static DatasetCodec of(Dataset dataset) {
-        return CACHE.asMap()
-                .computeIfAbsent(new Definition(dataset.getSpec(), dataset.getSchemasList()), DatasetCodec::new);
+        return CODECS.get(new Definition(dataset.getSpec(), dataset.getSchemasList()));
     }
 
     /** Whether keys and values are opaque bytes, which have no schema. */

@@ -1,6 +1,7 @@
 package dev.tarn.records;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +14,7 @@ final class Projection implements ViewFunction {
     private final Set<String> names;
     private final Map<Integer, Schema> projected = new ConcurrentHashMap<>();
 
-    Projection(Schemas schemas, List<String> names) {
+    Projection(Schemas schemas, Collection<String> names) {
         this.schemas = schemas;
         this.names = Set.copyOf(names);
         schemas.newestValue();

@@ -1,7 +1,5 @@
 package dev.tarn.records;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -17,8 +15,7 @@ public final class Schemas {
     private final List<String> keyColumns;
     private final List<Schema> rows;
     private final List<Schema> values;
-    private final Cache<Schema, OptionalInt> matches =
-            CacheBuilder.newBuilder().weakKeys().build();
+    private final Memo<Schema, OptionalInt> matches = Memo.byIdentity(this::match);
 
     Schemas(DatasetSpec spec, List<String> registered) {
         dataset = spec.getName();
@@ -80,7 +77,7 @@ public final class Schemas {
      * the newest that can hold them. A null or a number that it can't hold is refused when that row is encoded.
      */
     public OptionalInt find(Schema input) {
-        return matches.asMap().computeIfAbsent(input, this::match);
+        return matches.get(input);
     }
 
     /**

@@ -2,8 +2,6 @@ package dev.tarn.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 
@@ -21,8 +20,8 @@ import org.apache.avro.generic.GenericRecord;
 public final class ValueCodec {
     private final Schemas schemas;
     private final ValueReader whole;
-    private final Cache<Schema, ValueReader> readers =
-            CacheBuilder.newBuilder().weakKeys().maximumSize(64).build();
+    private final Memo<Schema, ValueReader> readers = Memo.byIdentity(this::newReader);
+    private final Memo<Set<String>, ValueReader> projections = Memo.byValue(this::newProjectionReader);
 
     ValueCodec(Schemas schemas) {
         this.schemas = schemas;
@@ -89,13 +88,12 @@ public final class ValueCodec {
 
     /** Reads whole values under the caller's schema, which must be able to read the schema of each. */
     public ValueReader reader(Schema reader) {
-        return readers.asMap().computeIfAbsent(reader, this::newReader);
+        return readers.get(reader);
     }
 
-    /** Reads the values that a {@code View.Fields} of these names returns. Make one for each request. */
+    /** Reads the values that a {@code View.Fields} of these names returns. */
     public ValueReader reader(List<String> fields) {
-        Projection projection = new Projection(schemas, fields);
-        return new ValueReader(schemas, projection::schema, () -> projection.schema(schemas.newestId()));
+        return projections.get(Set.copyOf(fields));
     }
 
     static List<String> fieldNames(JsonNode object) {
@@ -117,6 +115,11 @@ public final class ValueCodec {
         SchemaRules.checkShape(reader);
         Schema value = schemas.withoutKey(reader);
         return new ValueReader(schemas, schemas::value, () -> value);
+    }
+
+    private ValueReader newProjectionReader(Set<String> fields) {
+        Projection projection = new Projection(schemas, fields);
+        return new ValueReader(schemas, projection::schema, () -> projection.schema(schemas.newestId()));
     }
 
     private byte[] encodeValue(Collection<String> names, Object value) {
