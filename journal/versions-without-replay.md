@@ -47,6 +47,17 @@ since nothing is moved in a mass outage, it would block pushes for ever.
 **The key-count guard is lopsided**: under half, or over four times. A lost input folder shrinks a push, and is the commoner
 accident. The factors are a judgement, not a measurement.
 
-## Not done
+## Checkpoints
 
-A dataset that only ever streams is not checkpointed into a new base, so its log grows until a push comes.
+The stream is trimmed only by cuts, so a dataset that gets no push would keep its log for ever.
+
+| Option | Why not, or why |
+|---|---|
+| Kafka's log compaction | Keeps a key's last record, but a partial update needs the ones before it |
+| Each replica folds its own stream into a base | The log would no longer hold the data, so wiped servers could not come back |
+| Stop the stream at the cut and write an exact picture | The replica goes stale for as long as the writing takes |
+| **Write a blurred picture while the stream goes on** | Chosen. Later writes in the base are also in the stream, and applying them twice changes nothing. The version's minimum position hides the blur |
+
+A server acts as the pusher, because controllers have no way to call servers and a push already handles a dead pusher.
+The default is a week rather than a day: a checkpoint takes the place of the version that a rollback would restore, and
+refuses later pushes of older data, so it must never fire between nightly pushes.

@@ -71,6 +71,12 @@ final class DatasetCommand {
                 description = "How long a streamed write lives. Default: for ever.")
         Duration ttl = Duration.ZERO;
 
+        @Option(
+                names = "--checkpoint",
+                paramLabel = "AGE",
+                description = "After this long without a push, fold the stream into a new version. Default: 7d.")
+        Duration checkpoint = Duration.ZERO;
+
         @Override
         void run() throws IOException {
             DatasetSpec spec = spec();
@@ -93,7 +99,8 @@ final class DatasetCommand {
             DatasetSpec.Builder spec = DatasetSpec.newBuilder()
                     .setName(name)
                     .addAllKeyColumns(keyColumns)
-                    .setTtlMs(ttl.toMillis());
+                    .setTtlMs(ttl.toMillis())
+                    .setCheckpointMs(checkpoint.toMillis());
             if (partitions != null) {
                 if (partitions < 1 || partitions > Limits.PARTITIONS) {
                     throw wrongUsage("--partitions must be from 1 to " + Limits.PARTITIONS);

@@ -56,6 +56,7 @@ public final class ServerCore implements CallHandler {
     private final Budget outbound;
     private final Replicas replicas;
     private final FeedServer feeds;
+    private final Checkpointer checkpointer;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile long freeDiskBytes;
     private volatile boolean ready;
@@ -83,6 +84,7 @@ public final class ServerCore implements CallHandler {
         outbound = new Budget(resources.loop(), resources.unlimitedBudgets());
         replicas = new Replicas(new Host(node, resources, control::state, catalog, disk, inbound, reporter::sendSoon));
         feeds = new FeedServer(resources, replicas, outbound);
+        checkpointer = new Checkpointer(node, resources, activity, control::state, catalog);
     }
 
     /**
@@ -125,6 +127,7 @@ public final class ServerCore implements CallHandler {
         activity.repeat(FOLLOW_MS, this::followControl);
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
+        checkpointer.start();
     }
 
     private void followControl() {
@@ -221,6 +224,7 @@ public final class ServerCore implements CallHandler {
             case FETCH_STREAM -> feeds.answer(call.getFetchStream(), arrivedMs);
             case FETCH_BASE -> feeds.answer(call.getFetchBase());
             case DIGEST -> feeds.answer(call.getDigest());
+            case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case DESCRIBE_SERVER ->
                 CompletableFuture.completedFuture(
                         Reply.newBuilder().setServerReport(report()).build());

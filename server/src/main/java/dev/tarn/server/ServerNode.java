@@ -5,6 +5,7 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.server.read.ReadService;
@@ -19,9 +20,6 @@ import java.util.concurrent.TimeUnit;
 
 /** A server on real threads and sockets. */
 public final class ServerNode implements AutoCloseable {
-    /** Set to {@code true} in a server's environment, it lifts the budgets for rebuilds and pushes. */
-    public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
-
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
 
@@ -41,7 +39,7 @@ public final class ServerNode implements AutoCloseable {
                 lane(cluster, "bulk"),
                 pool("slow"),
                 meters,
-                Boolean.parseBoolean(System.getenv(UNLIMITED_BUDGETS)),
+                Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.DEFAULT);
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);

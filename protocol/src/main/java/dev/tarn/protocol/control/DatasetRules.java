@@ -69,8 +69,8 @@ final class DatasetRules {
         if (columns.stream().anyMatch(String::isBlank) || new HashSet<>(columns).size() < columns.size()) {
             throw Rejections.invalid("Key columns need distinct names, but they are " + columns);
         }
-        if (spec.getRewindMs() < 0 || spec.getTtlMs() < 0) {
-            throw Rejections.invalid("Neither the rewind nor the time to live can be negative");
+        if (spec.getRewindMs() < 0 || spec.getTtlMs() < 0 || spec.getCheckpointMs() < 0) {
+            throw Rejections.invalid("The rewind, the time to live and the checkpoint age can't be negative");
         }
     }
 

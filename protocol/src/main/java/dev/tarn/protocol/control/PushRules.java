@@ -6,6 +6,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
@@ -34,12 +35,38 @@ final class PushRules {
         // Data that is no older than the current version's reflects all that lies below that version's cut.
         List<Long> cut = VersionRules.highest(
                 begin.getCutList(), States.currentVersion(dataset).getCutList());
-        dataset.addPushes(Push.newBuilder()
-                .setId(begin.getPushId())
+        Push.Builder push = Push.newBuilder();
+        if (begin.hasCheckpointOf()) {
+            checkCheckpoint(dataset, begin.getCheckpointOf());
+            push.setCheckpointOf(begin.getCheckpointOf());
+        } else {
+            abortCheckpoint(dataset, "A push began");
+        }
+        dataset.addPushes(push.setId(begin.getPushId())
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(cut)
                 .setAsOfMs(asOfMs)
                 .setTouchedOffset(offset));
+    }
+
+    /** A checkpoint runs alone, and gives way to all else, so that it can't undo a push or a rollback. */
+    private static void checkCheckpoint(Dataset.Builder dataset, long version) {
+        if (States.currentVersion(dataset).getNumber() != version
+                || dataset.getPushesList().stream().anyMatch(States::running)) {
+            throw Rejections.conflict("Another version is served, or is on its way");
+        }
+    }
+
+    static void abortCheckpoint(Dataset.Builder dataset, String reason) {
+        dataset.getPushesList().stream()
+                .filter(push -> push.hasCheckpointOf() && States.running(push))
+                .findFirst()
+                .ifPresent(push -> abort(
+                        dataset,
+                        AbortPush.newBuilder()
+                                .setPushId(push.getId())
+                                .setFailure(PushFailure.newBuilder().setMessage(reason))
+                                .build()));
     }
 
     private static void checkRoom(ClusterState.Builder state, long bytes) {
@@ -96,6 +123,9 @@ final class PushRules {
         if (seal.getManifest().getPartitionsCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
         }
+        if (seal.getMinPositionCount() != (push.hasCheckpointOf() ? push.getCutCount() : 0)) {
+            throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
+        }
         if (!seal.getConfirmed()) {
             checkKeyCount(dataset, States.keys(seal.getManifest()));
         }
@@ -104,6 +134,7 @@ final class PushRules {
                 push.toBuilder()
                         .setStage(Push.Stage.SEALED)
                         .setManifest(seal.getManifest())
+                        .addAllMinPosition(seal.getMinPositionList())
                         .setHeld(seal.getHold()));
     }
 

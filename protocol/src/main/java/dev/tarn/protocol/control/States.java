@@ -130,6 +130,11 @@ public final class States {
         return push.getStage() == Push.Stage.WRITING || push.getStage() == Push.Stage.SEALED;
     }
 
+    /** Per partition: the stream position that a replica needs to serve the push. */
+    public static List<Long> minPosition(Push push) {
+        return push.getMinPositionCount() > 0 ? push.getMinPositionList() : push.getCutList();
+    }
+
     /** The pushes whose bases replicas hold: those that run, and those of kept versions. Oldest first. */
     public static List<Push> neededPushes(DatasetOrBuilder dataset) {
         return dataset.getPushesList().stream()

@@ -40,6 +40,7 @@ final class VersionRules {
                 Version.newBuilder()
                         .setPushId(push.getId())
                         .addAllCut(push.getCutList())
+                        .addAllMinPosition(States.minPosition(push))
                         .setAsOfMs(push.getAsOfMs()));
         PushRules.replace(
                 dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()));
@@ -80,16 +81,23 @@ final class VersionRules {
             throw Rejections.conflict("Version " + from + " of " + name
                     + " is already a rollback, and no earlier base is kept. Push again to change the data");
         }
+        if (States.push(dataset, current.getPushId())
+                .filter(Push::hasCheckpointOf)
+                .isPresent()) {
+            throw Rejections.conflict("Version " + from + " of " + name
+                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
+        }
         Version previous = States.version(dataset, from - 1)
                 .filter(version -> version.getPushId() != 0)
                 .orElseThrow(() -> Rejections.conflict("Dataset " + name + " has no earlier push to roll back to"));
+        PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
         addVersion(dataset, offset, previous.toBuilder().setRollback(true));
         dropUnneeded(dataset);
     }
 
     private static Version addVersion(Dataset.Builder dataset, long offset, Version.Builder version) {
         Version current = States.currentVersion(dataset);
-        List<Long> minPosition = highest(version.getCutList(), current.getMinPositionList());
+        List<Long> minPosition = highest(version.getMinPositionList(), current.getMinPositionList());
         Version added = version.setNumber(current.getNumber() + 1)
                 .setActivatedOffset(offset)
                 .clearMinPosition()
@@ -111,7 +119,11 @@ final class VersionRules {
             if (needed.contains(push)) {
                 pushes.add(push);
             } else if (excess-- <= 0) {
-                pushes.add(push.toBuilder().clearCut().clearManifest().build());
+                pushes.add(push.toBuilder()
+                        .clearCut()
+                        .clearMinPosition()
+                        .clearManifest()
+                        .build());
             }
         }
         dataset.clearPushes().addAllPushes(pushes);

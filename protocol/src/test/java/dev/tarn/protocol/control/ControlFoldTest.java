@@ -62,6 +62,32 @@ class ControlFoldTest {
     }
 
     @Test
+    void aCheckpointGivesWayToPushesAndRollbacks() {
+        run(begin(1, 100, 10));
+        assertThatThrownBy(() -> run(checkpoint(20, 0))).hasMessageContaining("on its way");
+        finish(1);
+        assertThatThrownBy(() -> run(checkpoint(20, 0))).hasMessageContaining("Another version");
+        run(checkpoint(20, 1));
+        run(begin(2, 200, 20));
+        assertThatThrownBy(() -> run(seal(20, 1000))).hasMessageContaining("A push began");
+        finish(2);
+        run(checkpoint(21, 2));
+        run(command().setRollBackFrom(2));
+        assertThatThrownBy(() -> run(seal(21, 1000))).hasMessageContaining("rolled back");
+    }
+
+    @Test
+    void aCheckpointIsServedOnlyFromThePositionThatItsBaseShows() {
+        run(checkpoint(20, 0));
+        Command.Builder seal = seal(20, 1000);
+        seal.getSealPushBuilder().addMinPosition(95).addMinPosition(99);
+        run(seal);
+        finish(20);
+        assertThat(current().getCutList()).containsExactly(90L, 90L);
+        assertThat(current().getMinPositionList()).containsExactly(95L, 99L);
+    }
+
+    @Test
     void aRollbackIsANewNumberAndASecondOneIsRefused() {
         run(begin(1, 100, 10));
         finish(1);
@@ -278,6 +304,12 @@ class ControlFoldTest {
                         .setResolvedAsOfMs(asOfMs)
                         .addCut(cut)
                         .addCut(cut));
+    }
+
+    private static Command.Builder checkpoint(long push, long ofVersion) {
+        Command.Builder command = begin(push, 900, 90);
+        command.getBeginPushBuilder().setCheckpointOf(ofVersion);
+        return command;
     }
 
     private static Command.Builder seal(long push, long keys) {

@@ -7,12 +7,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.server.replica.Composed;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.Base;
-import dev.tarn.store.LookupBatch;
-import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +24,6 @@ final class Digester {
     private final HostedReplica replica;
     private final Resources resources;
     private final Digest request;
-    private final LookupBatch lookup = new LookupBatch();
     private long keys;
     private long sum;
 
@@ -74,35 +70,13 @@ final class Digester {
         if (!state.complete() || state.trim() > version.cut()) {
             throw notServed();
         }
+        VersionReader reader = new VersionReader(replica.stream(), version);
         replica.stream().forEach(entry -> {
             if (entry.offset() >= version.cut()) {
-                byte[] inBase = inBase(entry.key(), version.base());
-                count(entry.key(), inBase, -1);
-                count(entry.key(), value(entry, version.cut(), inBase, state, codec), 1);
+                count(entry.key(), reader.inBase(entry.key()), -1);
+                count(entry.key(), reader.value(entry, state, codec), 1);
             }
         });
-    }
-
-    private static byte @Nullable [] value(
-            StreamEntry entry, long cut, byte @Nullable [] inBase, StreamState state, DatasetCodec codec) {
-        return switch (entry.kind()) {
-            case PUT -> entry.value();
-            case DELETE -> null;
-            case COMPOSED ->
-                Composed.of(entry).resolve(cut, inBase, state, codec).value();
-        };
-    }
-
-    private byte @Nullable [] inBase(byte[] key, @Nullable Base base) {
-        lookup.clear();
-        lookup.add(key, 0, key.length, KeyHash.of(key), replica.stream(), base, Long.MAX_VALUE);
-        lookup.locate();
-        return switch (lookup.read(0)) {
-            case FOUND -> lookup.value();
-            case ABSENT -> null;
-            case CLOSED -> throw notServed();
-            case CORRUPT, COMPOSED -> throw new TarnException(ErrorCode.CORRUPT, "An entry of a base is damaged");
-        };
     }
 
     private DigestResult addBase(@Nullable Base base) {

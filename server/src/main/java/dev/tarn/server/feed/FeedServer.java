@@ -7,6 +7,7 @@ import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StreamFeed;
+import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
@@ -109,6 +110,15 @@ public final class FeedServer {
         return new Digester(require(digest.getDatasetId(), digest.getPartition()), digest)
                 .run()
                 .thenApply(result -> Reply.newBuilder().setDigestResult(result).build());
+    }
+
+    public CompletableFuture<Reply> answer(WriteCheckpoint write) {
+        HostedReplica replica = require(write.getDatasetId(), write.getPartition());
+        return replica.waiters()
+                .until(() -> replica.base(write.getPushId()).isPresent(), Timing.STALE_MS)
+                .thenApply(known -> replica.base(write.getPushId()).orElseThrow(() -> lacks("that checkpoint")))
+                .thenCompose(target -> new CheckpointWriter(replica, target).run())
+                .thenApply(part -> Reply.newBuilder().setCheckpointPart(part).build());
     }
 
     private HostedReplica require(long datasetId, int partition) {

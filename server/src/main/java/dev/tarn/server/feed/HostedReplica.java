@@ -181,10 +181,13 @@ final class HostedReplica {
 
     private List<Long> readyPushes() {
         List<Long> ready = new ArrayList<>();
+        int partition = id().partition();
         for (HostedBase base : bases.values()) {
-            long cut = base.push().getCut(id().partition());
-            if (base.whole().isPresent() && canAnswer(cut, cut)) {
-                ready.add(base.push().getId());
+            Push push = base.push();
+            if (base.whole().isPresent()
+                    && canAnswer(
+                            push.getCut(partition), States.minPosition(push).get(partition))) {
+                ready.add(push.getId());
             }
         }
         return ready;

@@ -1,0 +1,205 @@
+package dev.tarn.server;
+
+import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.CheckpointPart;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.PushFailure;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.Version;
+import dev.tarn.proto.WriteCheckpoint;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.States;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what the dataset reads as. The server
+ * that leads partition 0 in the first healthy region acts as the pusher, and each partition's leader as a task. It is
+ * a push like any other from there on, so a second pusher is refused and a dead one is aborted.
+ */
+final class Checkpointer {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+    private static final long DEFAULT_INTERVAL_MS = Duration.ofDays(7).toMillis();
+    private static final long LONGEST_RETRY_MS = Duration.ofMinutes(10).toMillis();
+    private static final long PART_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+    private static final long COMMAND_TIMEOUT_MS = 30_000;
+    private static final long REVIEW_MS = 1_000;
+    private static final int PARTITIONS_AT_ONCE = 16;
+
+    private final NodeConfig node;
+    private final Resources resources;
+    private final Activity activity;
+    private final Supplier<ClusterState> state;
+    private final Catalog catalog;
+    private final Set<Long> busy = new HashSet<>();
+
+    Checkpointer(
+            NodeConfig node, Resources resources, Activity activity, Supplier<ClusterState> state, Catalog catalog) {
+        this.node = node;
+        this.resources = resources;
+        this.activity = activity;
+        this.state = state;
+        this.catalog = catalog;
+    }
+
+    void start() {
+        activity.repeat(
+                REVIEW_MS,
+                () -> state.get().getDatasetsMap().values().stream()
+                        .filter(dataset -> !busy.contains(dataset.getId()) && due(dataset) && inCharge(dataset))
+                        .sorted(Comparator.comparingLong(Dataset::getId))
+                        .forEach(this::begin));
+    }
+
+    /** A version's age is counted in control records, which are nearly all heartbeats. */
+    private boolean due(Dataset dataset) {
+        long records =
+                state.get().getNextOffset() - States.currentVersion(dataset).getActivatedOffset();
+        long ageMs = records * States.HEARTBEAT_MS / Math.max(1, state.get().getRegionsCount());
+        return dataset.getStreamed()
+                && ageMs >= intervalMs(dataset.getSpec())
+                && dataset.getPushesList().stream().noneMatch(States::running);
+    }
+
+    private boolean inCharge(Dataset dataset) {
+        return States.healthyRegions(state.get()).indexOf(node.region()) == 0
+                && leader(dataset, 0).equals(Optional.of(node.name()));
+    }
+
+    private Optional<String> leader(Dataset dataset, int partition) {
+        return States.placement(dataset, node.region(), partition).getReplicasList().stream()
+                .findFirst();
+    }
+
+    private static long intervalMs(DatasetSpec spec) {
+        return spec.getCheckpointMs() > 0 ? spec.getCheckpointMs() : DEFAULT_INTERVAL_MS;
+    }
+
+    private void begin(Dataset dataset) {
+        DatasetView view = catalog.dataset(dataset.getId());
+        Replica replica = view == null ? null : view.replica(0);
+        if (replica == null || !replica.serving()) {
+            return;
+        }
+        // Leaves room for a later push of older data, and takes no write that has yet to expire.
+        DatasetSpec spec = dataset.getSpec();
+        long asOfMs = Math.max(0, replica.stream().state().clockMs() - intervalMs(spec) / 2)
+                - Math.max(spec.getRewindMs(), spec.getTtlMs());
+        if (asOfMs > States.currentVersion(dataset).getAsOfMs()) {
+            busy.add(dataset.getId());
+            new Job(dataset).run(asOfMs);
+        }
+    }
+
+    private final class Job {
+        private final Dataset dataset;
+        private final long pushId;
+        private final Activity touching = activity.child();
+
+        Job(Dataset dataset) {
+            this.dataset = dataset;
+            String unique =
+                    dataset.getId() + "/" + node.name() + "/" + state.get().getNextOffset();
+            pushId = KeyHash.of(unique.getBytes(StandardCharsets.UTF_8)) | 1;
+        }
+
+        void run(long asOfMs) {
+            Version current = States.currentVersion(dataset);
+            BeginPush.Builder begin =
+                    BeginPush.newBuilder().setPushId(pushId).setTimeMs(asOfMs).setCheckpointOf(current.getNumber());
+            CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
+                    .thenComposeAsync(begun -> writeAll(), resources.loop())
+                    .thenCompose(this::seal);
+            activity.when(sealed, done -> end(REVIEW_MS), this::failed);
+        }
+
+        private CompletableFuture<List<CheckpointPart>> writeAll() {
+            touching.repeat(
+                    States.TOUCH_PUSH_MS, () -> send(Command.newBuilder().setTouchPush(pushId)));
+            List<CompletableFuture<CheckpointPart>> parts = new ArrayList<>();
+            for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
+                int partition = i;
+                CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
+                        ? CompletableFuture.completedFuture(true)
+                        : parts.get(i - PARTITIONS_AT_ONCE);
+                parts.add(turn.thenCompose(unused -> write(partition)));
+            }
+            return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(
+                            done -> parts.stream().map(CompletableFuture::join).toList());
+        }
+
+        private CompletableFuture<CheckpointPart> write(int partition) {
+            ClusterState latest = state.get();
+            String server = States.dataset(latest, dataset.getId())
+                    .flatMap(now -> leader(now, partition))
+                    .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, "A partition has no replica"));
+            WriteCheckpoint.Builder write = WriteCheckpoint.newBuilder()
+                    .setDatasetId(dataset.getId())
+                    .setPartition(partition)
+                    .setPushId(pushId);
+            Call call = Call.newBuilder().setWriteCheckpoint(write).build();
+            return resources
+                    .live()
+                    .transport()
+                    .call(latest.getServersOrThrow(server).getAddress(), call, PART_TIMEOUT_MS)
+                    .thenApply(Reply::getCheckpointPart);
+        }
+
+        private CompletableFuture<Reply> seal(List<CheckpointPart> parts) {
+            SealPush.Builder seal = SealPush.newBuilder().setPushId(pushId).setConfirmed(true);
+            seal.getManifestBuilder().addAttempts(pushId);
+            for (CheckpointPart part : parts) {
+                seal.getManifestBuilder().addPartitions(part.getManifest());
+                seal.addMinPosition(part.getPosition());
+            }
+            return send(Command.newBuilder().setSealPush(seal));
+        }
+
+        private void failed(TarnException cause) {
+            LOG.warn("A checkpoint of {} failed: {}", dataset.getSpec().getName(), cause.getMessage());
+            PushFailure.Builder failure = PushFailure.newBuilder().setMessage(cause.getMessage());
+            send(Command.newBuilder()
+                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
+            end(Math.min(intervalMs(dataset.getSpec()), LONGEST_RETRY_MS));
+        }
+
+        private void end(long restMs) {
+            touching.stop();
+            activity.after(restMs, () -> busy.remove(dataset.getId()));
+        }
+
+        private CompletableFuture<Reply> send(Command.Builder command) {
+            command.setDataset(dataset.getSpec().getName()).setDatasetId(dataset.getId());
+            String controller = state.get().getRegionsOrThrow(node.region()).getControllerAddress();
+            return resources
+                    .live()
+                    .transport()
+                    .call(controller, Call.newBuilder().setCommand(command).build(), COMMAND_TIMEOUT_MS);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.log.memory.VirtualLoop;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Budget.Load;
+import dev.tarn.server.work.Budget.Use;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Many copies that each move a mebibyte in 10 ms, and ask again at once. */
+class BudgetTest {
+    private static final long STEP_BYTES = 1 << 20;
+
+    private final VirtualLoop loop = new VirtualLoop();
+    private final Map<Use, Long> moved = new EnumMap<>(Use.class);
+    private Load load = Load.IDLE;
+
+    @Test
+    void yieldsToReadsAndSpeedsUpAgain() {
+        start(new Budget(loop, false));
+        assertThat(bytesPerSecond()).isGreaterThan(700 * STEP_BYTES);
+        load = Load.SUFFERING;
+        assertThat(bytesPerSecond())
+                .isBetween(Budget.SLOWEST_BYTES_PER_SECOND * 9 / 10, Budget.SLOWEST_BYTES_PER_SECOND * 11 / 10);
+        assertThat(moved.get(Use.PUSH)).isPositive();
+        assertThat(moved.get(Use.REBUILD)).isGreaterThan(2 * moved.get(Use.PUSH));
+        load = Load.BUSY;
+        assertThat(bytesPerSecond()).isGreaterThan(200 * STEP_BYTES);
+    }
+
+    @Test
+    void anUnlimitedBudgetHoldsNothingBack() {
+        load = Load.SUFFERING;
+        start(new Budget(loop, true));
+        assertThat(bytesPerSecond()).isEqualTo(40 * 100 * STEP_BYTES);
+    }
+
+    private void start(Budget budget) {
+        loop.repeat(500, () -> budget.adjust(load));
+        for (int i = 0; i < 20; i++) {
+            copy(budget, Use.REBUILD);
+            copy(budget, Use.PUSH);
+        }
+    }
+
+    private void copy(Budget budget, Use use) {
+        budget.run(use, 60_000, this::step, bytes -> bytes).thenAccept(bytes -> {
+            moved.merge(use, bytes, Long::sum);
+            copy(budget, use);
+        });
+    }
+
+    private CompletableFuture<Long> step() {
+        CompletableFuture<Long> step = new CompletableFuture<>();
+        loop.schedule(10, () -> step.complete(STEP_BYTES));
+        return step;
+    }
+
+    /** Once the rate has had time to settle. */
+    private long bytesPerSecond() {
+        loop.runFor(5_000);
+        moved.clear();
+        loop.runFor(10_000);
+        return moved.values().stream().mapToLong(Long::longValue).sum() / 10;
+    }
+}
