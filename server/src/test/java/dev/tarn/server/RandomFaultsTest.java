@@ -82,18 +82,14 @@ class RandomFaultsTest {
             rig.change(dataset -> dataset.addSchemas(SCHEMA));
             List<String> keys = Rig.keys(200);
             keys.forEach(key -> write(rig, key, 0, true));
-            // Compaction now drops these keys' puts, which their later entries contain.
-            List<String> updated = IntStream.range(0, keys.size())
-                    .filter(i -> i % 4 > 0)
-                    .mapToObj(keys::get)
-                    .toList();
-            IntStream.rangeClosed(1, 4).forEach(step -> updated.forEach(key -> write(rig, key, step, false)));
+            // Compaction now drops the puts, which the keys' later entries contain.
+            IntStream.rangeClosed(1, 2).forEach(step -> keys.forEach(key -> write(rig, key, step, false)));
             rig.loop.runFor(5_000);
 
             TestServer b = rig.server("b");
             b.wipe();
             b.start();
-            rig.loop.runUntil(5_000, () -> b.count("stream.bytes", "source", "copy") > 0);
+            rig.loop.runUntil(5_000, () -> b.count("stream.bytes", "source", "copy") > PAD.length());
             rig.replicas().forEach(server -> server.cutOff = !server.equals(b));
             rig.awaitServing("b");
             assertThat(b.count("corrupt.replicas")).isEqualTo(1);
