@@ -26,7 +26,7 @@ class LocalClusterIT {
 
     @Test
     void neitherDownNorKillingEveryProcessLosesAnything() throws IOException {
-        cluster.tarn("dataset", "create", "restarts", "--key", "id");
+        cluster.tarn("dataset", "create", "restarts", "--key", "id", "--partitions", "4");
         ExpectedRows expected = load("push", "pushed", 2000).then(load("write", "before down", 300));
 
         local.node("west-server-1").pause();

@@ -29,7 +29,7 @@ class PeopleYouMayKnowIT {
         // Members who exist only later must read as absent until then.
         ExpectedRows nobody = night1.then(night2).then(updates).allAbsent();
 
-        cluster.tarn("dataset", "create", DATASET, "--key", "member_id");
+        cluster.tarn("dataset", "create", DATASET, "--key", "member_id", "--partitions", "4");
         assertThat(push(cluster, "night-1", "2h").get("keys").asInt()).isEqualTo(37_139);
         nobody.then(night1).assertInEveryRegion(cluster, DATASET, 1);
 
