@@ -62,7 +62,7 @@ final class IngestCommand extends Subcommand {
         // Stopping between batches spares the next run its wait.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stop.set(true);
-            boolean unused = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);
+            var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);
         }));
         try (TarnClient client = connect()) {
             Ingest ingest = new Ingest(client, name, options);

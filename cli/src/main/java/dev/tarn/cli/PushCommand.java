@@ -98,7 +98,7 @@ final class PushCommand extends Subcommand {
         print(
                 document,
                 result.held()
-                        ? "Push %s has %,d keys, and is held. Serve it with: tarn activate %s %s"
+                        ? "Push %s has %,d keys, and is held. Serve it with: tarn activate %s --push %s"
                                 .formatted(id, result.keys(), name, id)
                         : "Version %d of %s is served, with %,d keys."
                                 .formatted(result.version(), name, result.keys()));

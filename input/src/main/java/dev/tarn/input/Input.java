@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import dev.tarn.records.Schemas;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -18,13 +20,22 @@ import org.apache.avro.Schema;
 public final class Input {
     private static final long HEAP_PER_THREAD = 32 << 20;
 
+    private final InputFiles files;
+    private final Dataset dataset;
     private final List<Source<Row>> sources = new ArrayList<>();
     private final Map<Schema, String> schemas = new LinkedHashMap<>();
 
     /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */
     public Input(InputFiles files, Dataset dataset) {
+        this(files, dataset, Columns.of(dataset).types().isEmpty() ? survey(files, dataset).map(Shape::rowSchema) : Optional.empty());
+    }
+
+    private Input(InputFiles files, Dataset dataset, Optional<Schema> textSchema) {
+        this.files = files;
+        this.dataset = dataset;
         Columns known = Columns.of(dataset);
-        Columns textColumns = known.types().isEmpty() ? infer(files.list(), known) : known;
+        Columns textColumns = textSchema.map(known::with).orElse(known);
+        textSchema.ifPresent(schema -> schemas.put(schema, textFiles(files).getFirst().name()));
         Map<String, Schema> folderTypes = folderTypes(files.list(), known);
         // Files of one schema share one instance of it, by which the codec knows it again.
         Map<Schema, Schema> distinct = new HashMap<>();
@@ -60,6 +71,21 @@ public final class Input {
         Scan.run(sources, receivers, progress);
     }
 
+    /**
+     * The same input with the columns that its text has beyond the dataset's, if it has any. Finding them takes a pass
+     * over the text, so ask only after a row was refused.
+     */
+    public Optional<Input> withNewColumns() {
+        if (dataset.getSchemasCount() == 0) {
+            return Optional.empty();
+        }
+        Schema newest = Schemas.parse(dataset.getSchemasList().getLast());
+        return survey(files, dataset)
+                .map(shape -> shape.widen(newest))
+                .filter(wider -> !wider.equals(newest))
+                .map(wider -> new Input(files, dataset, Optional.of(wider)));
+    }
+
     private static Source<JsonNode> typedText(InputFile file, Columns columns) {
         return file.textRows(
                 columns,
@@ -67,9 +93,14 @@ public final class Input {
                         cell, columns.types().get(column), columns.keys().contains(column)));
     }
 
-    private Columns infer(List<InputFile> files, Columns known) {
-        List<InputFile> text =
-                files.stream().filter(file -> file.format().isText()).toList();
+    private static List<InputFile> textFiles(InputFiles files) {
+        return files.list().stream().filter(file -> file.format().isText()).toList();
+    }
+
+    /** Empty if there are no rows of text. */
+    private static Optional<Shape> survey(InputFiles files, Dataset dataset) {
+        Columns known = Columns.of(dataset);
+        List<InputFile> text = textFiles(files);
         List<Shape> shapes = Stream.generate(Shape::ofRows).limit(threads()).toList();
         Scan.run(
                 text.stream()
@@ -79,16 +110,9 @@ public final class Input {
                 bytes -> {});
         Shape all = Shape.ofRows();
         shapes.forEach(all::merge);
-        if (all.isEmpty()) {
-            return known;
-        }
-        Schema schema = all.rowSchema(
-                known.keys(),
-                column -> text.stream()
-                        .allMatch(file -> file.format() == Format.CSV
-                                || file.folderColumns().containsKey(column)));
-        schemas.put(schema, text.getFirst().name());
-        return known.with(schema);
+        all.settleGuesses(known.keys(), column -> !known.types().containsKey(column) && text.stream()
+                .allMatch(file -> file.format() == Format.CSV || file.folderColumns().containsKey(column)));
+        return all.isEmpty() ? Optional.empty() : Optional.of(all);
     }
 
     private static Map<String, Schema> folderTypes(List<InputFile> files, Columns known) {
@@ -96,12 +120,12 @@ public final class Input {
         for (InputFile file : files) {
             ObjectNode row = JsonNodeFactory.instance.objectNode();
             file.folderColumns().forEach((column, text) -> row.set(column, Cells.guess(text)));
+            row.remove(known.types().keySet());
             shape.add(row, Place.row(file.name(), 1));
         }
-        Map<String, Schema> types = new HashMap<>();
-        for (Schema.Field field : shape.rowSchema(known.keys(), column -> true).getFields()) {
-            types.put(field.name(), known.types().getOrDefault(field.name(), field.schema()));
-        }
+        shape.settleGuesses(known.keys(), column -> true);
+        Map<String, Schema> types = new HashMap<>(known.types());
+        shape.rowSchema().getFields().forEach(field -> types.put(field.name(), field.schema()));
         return types;
     }
 }

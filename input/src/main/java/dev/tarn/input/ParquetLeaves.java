@@ -22,7 +22,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.apache.avro.util.Utf8;
 
 /** Parquet's primitive types as Avro's, without loss. */
@@ -44,12 +43,12 @@ final class ParquetLeaves {
     private ParquetField annotated() {
         return switch (node.logicalType()) {
             case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
-                field(Schema.create(Type.STRING), value -> new Utf8(((ByteBuffer) value).array()));
+                field(Schema.create(Schema.Type.STRING), value -> new Utf8(((ByteBuffer) value).array()));
             case LogicalType.UuidType _ ->
-                field(LogicalTypes.uuid().addToSchema(Schema.create(Type.STRING)), value -> uuid((ByteBuffer) value));
+                field(LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING)), value -> uuid((ByteBuffer) value));
             case LogicalType.Float16Type _ ->
                 field(
-                        Schema.create(Type.FLOAT),
+                        Schema.create(Schema.Type.FLOAT),
                         value -> Float.float16ToFloat(littleEndian(value).getShort()));
             case LogicalType.DateType _ -> plain(LogicalTypes.date());
             case TimestampType type -> plain(timestamp(type));
@@ -62,7 +61,7 @@ final class ParquetLeaves {
                         value -> value instanceof Number n ? bytes(BigInteger.valueOf(n.longValue())) : value);
             case IntType type
             when !type.isSigned() && type.bitWidth() == Integer.SIZE ->
-                field(Schema.create(Type.LONG), value -> Integer.toUnsignedLong((Integer) value));
+                field(Schema.create(Schema.Type.LONG), value -> Integer.toUnsignedLong((Integer) value));
             case IntType type
             when !type.isSigned() && type.bitWidth() == Long.SIZE ->
                 field(
@@ -77,7 +76,7 @@ final class ParquetLeaves {
         var type = bySpark ? LogicalTypes.timestampMicros() : LogicalTypes.timestampNanos();
         Duration unit = (bySpark ? ChronoUnit.MICROS : ChronoUnit.NANOS).getDuration();
         long unitsPerDay = Duration.ofDays(1).dividedBy(unit);
-        return field(type.addToSchema(Schema.create(Type.LONG)), value -> {
+        return field(type.addToSchema(Schema.create(Schema.Type.LONG)), value -> {
             ByteBuffer bytes = littleEndian(value);
             long nanosOfDay = bytes.getLong();
             long day = bytes.getInt() - JULIAN_DAY_OF_EPOCH;
@@ -98,7 +97,7 @@ final class ParquetLeaves {
     }
 
     private static Schema decimal(int precision, int scale) {
-        return LogicalTypes.decimal(precision, scale).addToSchema(Schema.create(Type.BYTES));
+        return LogicalTypes.decimal(precision, scale).addToSchema(Schema.create(Schema.Type.BYTES));
     }
 
     private ParquetField plain(org.apache.avro.LogicalType type) {
@@ -118,12 +117,12 @@ final class ParquetLeaves {
     private Schema physicalSchema() {
         return Schema.create(
                 switch (node.type()) {
-                    case BOOLEAN -> Type.BOOLEAN;
-                    case INT32 -> Type.INT;
-                    case INT64 -> Type.LONG;
-                    case FLOAT -> Type.FLOAT;
-                    case DOUBLE -> Type.DOUBLE;
-                    case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Type.BYTES;
+                    case BOOLEAN -> Schema.Type.BOOLEAN;
+                    case INT32 -> Schema.Type.INT;
+                    case INT64 -> Schema.Type.LONG;
+                    case FLOAT -> Schema.Type.FLOAT;
+                    case DOUBLE -> Schema.Type.DOUBLE;
+                    case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Schema.Type.BYTES;
                 });
     }
 

@@ -39,8 +39,8 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
         LIBRARY_LOG.setLevel(Level.WARNING);
     }
 
-    /** The pool of daemon threads that decodes pages. */
-    private static final HardwoodContext DECODERS = HardwoodContext.create();
+    /** The pool of daemon threads that decodes pages. Each keeps a buffer the size of a page. */
+    private static final HardwoodContext DECODERS = HardwoodContext.create(Input.threads());
 
     private static final int MAX_BATCH_ROWS = 2048;
 

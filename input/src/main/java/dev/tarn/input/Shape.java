@@ -1,5 +1,9 @@
 package dev.tarn.input;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import dev.tarn.records.Types;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.tarn.protocol.ErrorCode;
@@ -16,6 +20,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +32,9 @@ final class Shape {
     /** An object with more names than this is taken for a map, whose names are data. */
     private static final int MAX_FIELDS = 1000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Shape.class);
+    private static final Pattern WITH_COMMA =
+            Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
     private static final int BIG_INTEGER_DIGITS = 38;
     private static final Set<String> NON_FINITE_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
 
@@ -35,6 +45,8 @@ final class Shape {
         FRACTION,
         /** Text that many writers use for the numbers that JSON lacks. */
         NON_FINITE,
+        /** Such as 1,5 or 1,234.5. */
+        NUMBER_LIKE_TEXT,
         TEXT,
         ARRAY,
         OBJECT
@@ -94,26 +106,71 @@ final class Shape {
                 (name, shape) -> field(name, shape.first, shape.position).merge(shape));
     }
 
-    /**
-     * Every field is nullable, since a later push or write may lack it.
-     *
-     * @param guessed the columns whose values were guessed from text, and which stay text unless all guesses agree
-     */
-    Schema rowSchema(List<String> keys, Predicate<String> guessed) {
+    /** Columns whose values were guessed from text stay text, unless all the guesses agree. */
+    void settleGuesses(List<String> keys, Predicate<String> guessed) {
         fields.forEach((name, column) -> {
-            boolean agreed = column.only(Kind.BOOLEAN)
-                    || column.only(Kind.INTEGER)
-                    || (column.only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE) && !keys.contains(name));
-            if (guessed.test(name) && !agreed) {
-                column.kinds.clear();
+            if (guessed.test(name)) {
+                column.settleGuess(name, keys.contains(name));
             }
         });
+    }
+
+    /** A column's first type is its type for good, so a likely number never becomes text in silence. */
+    private void settleGuess(String name, boolean isKey) {
+        Place unclear = kinds.get(isKey ? Kind.FRACTION : Kind.NUMBER_LIKE_TEXT);
+        if (unclear != null && only(Kind.INTEGER, Kind.FRACTION, Kind.NUMBER_LIKE_TEXT)) {
+            String problem = isKey
+                    ? "is a key column, and has a fraction. Write integers without a point"
+                    : "looks like a number with a decimal comma or grouped digits. Write numbers like 1234.5";
+            throw unclear.refuse("Field '" + name + "' " + problem + ", or make it a string in the dataset's --schema");
+        }
+        if (only(Kind.BOOLEAN) || only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE)) {
+            return;
+        }
+        if (kinds.containsKey(Kind.TEXT) && (kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION))) {
+            LOG.warn("Field '{}' has numbers, but is stored as text because of {}", name, kinds.get(Kind.TEXT));
+        }
+        kinds.clear();
+    }
+
+    /** Every field is nullable, since a later push or write may lack it. */
+    Schema rowSchema() {
         return record(AvroTypes.ROW, "");
+    }
+
+    /** The known type with the fields that only these values have. If they also lack one, it may be a misspelling. */
+    Schema widen(Schema known) {
+        Schema type = Types.nonNull(known);
+        Schema wider = type;
+        if (type.getType() == Schema.Type.ARRAY && elements != null) {
+            wider = Schema.createArray(elements.widen(type.getElementType()));
+        } else if (type.getType() == Schema.Type.RECORD
+                && type.getFields().stream().allMatch(field -> fields.containsKey(field.name()))) {
+            wider = widenRecord(type);
+        }
+        return wider.equals(type) ? known : known.isNullable() ? AvroTypes.nullable(wider) : wider;
+    }
+
+    private Schema widenRecord(Schema known) {
+        List<String> names = new ArrayList<>();
+        List<Schema> types = new ArrayList<>();
+        for (Schema.Field field : known.getFields()) {
+            names.add(field.name());
+            types.add(requireNonNull(fields.get(field.name())).widen(field.schema()));
+        }
+        for (Map.Entry<String, Shape> field : fieldsInOrder()) {
+            if (names.stream().noneMatch(field.getKey()::equalsIgnoreCase)) {
+                types.add(field.getValue().schema(AvroTypes.nested(known.getName(), names.size()), field.getKey()));
+                names.add(field.getKey());
+            }
+        }
+        boolean same = types.equals(known.getFields().stream().map(Schema.Field::schema).toList());
+        return same ? known : AvroTypes.record(known.getFullName(), names, types);
     }
 
     private Schema schema(String name, String path) {
         Schema type;
-        if (only(Kind.TEXT, Kind.NON_FINITE)) {
+        if (only(Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NON_FINITE)) {
             type = Schema.create(Schema.Type.STRING);
         } else if (only(Kind.BOOLEAN)) {
             type = Schema.create(Schema.Type.BOOLEAN);
@@ -133,11 +190,15 @@ final class Shape {
         return AvroTypes.nullable(type);
     }
 
-    private Schema record(String name, String prefix) {
-        List<Map.Entry<String, Shape>> ordered = fields.entrySet().stream()
+    private List<Map.Entry<String, Shape>> fieldsInOrder() {
+        return fields.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(
                         Comparator.comparing((Shape shape) -> shape.first).thenComparingInt(shape -> shape.position)))
                 .toList();
+    }
+
+    private Schema record(String name, String prefix) {
+        List<Map.Entry<String, Shape>> ordered = fieldsInOrder();
         List<String> names = ordered.stream().map(Map.Entry::getKey).toList();
         List<Schema> types = IntStream.range(0, names.size())
                 .mapToObj(i -> ordered.get(i).getValue().schema(AvroTypes.nested(name, i), prefix + names.get(i)))
@@ -161,7 +222,7 @@ final class Shape {
         if (mapValues != null || (!isRow && fields.size() >= MAX_FIELDS && !fields.containsKey(name))) {
             return becomeMap();
         }
-        return fields.computeIfAbsent(name, unused -> new Shape(false, place, index));
+        return fields.computeIfAbsent(name, _ -> new Shape(false, place, index));
     }
 
     private Shape becomeMap() {
@@ -187,7 +248,14 @@ final class Shape {
             case OBJECT -> Kind.OBJECT;
             case NUMBER ->
                 !value.isIntegralNumber() ? Kind.FRACTION : value.canConvertToLong() ? Kind.INTEGER : Kind.BIG_INTEGER;
-            default -> NON_FINITE_NUMBERS.contains(value.asText()) ? Kind.NON_FINITE : Kind.TEXT;
+            default -> kindOf(value.asText());
         };
+    }
+
+    private static Kind kindOf(String text) {
+        if (NON_FINITE_NUMBERS.contains(text)) {
+            return Kind.NON_FINITE;
+        }
+        return text.indexOf(',') > 0 && WITH_COMMA.matcher(text).matches() ? Kind.NUMBER_LIKE_TEXT : Kind.TEXT;
     }
 }

@@ -115,6 +115,9 @@ class TextInputTest {
         Dataset typed = load(fresh, CSV).dataset();
         refuses(typed, "id,name,score\n1,\"a\nb\",1\n\n007,c,2\n", "line 5", "leading zeros");
         refuses(typed, "id;name;score\n1;a;1,5\n", "line 2", "score", "1,5");
+        refuses(fresh, "id;score\n1;2\n2;1,5\n", "line 3", "score", "decimal comma");
+        refuses(fresh, "id,score\n1,\"1,234.5\"\n", "line 2", "score", "grouped digits");
+        refuses(fresh, "id,score\n1.0,2\n", "line 2", "key column", "without a point");
         refuses(typed, "id,name,score\n1,a\n", "line 2", "2 cells", "header has 3");
         refuses(typed, "id,name,score\n1,\"a,1\n", "line 2", "EOF");
         refuses(typed, "Report\nid,name,score\n", "line 1", "header", "'id'");

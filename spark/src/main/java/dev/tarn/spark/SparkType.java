@@ -12,7 +12,6 @@ import java.util.function.UnaryOperator;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
-import org.apache.avro.Schema.Type;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.util.Utf8;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -38,16 +37,16 @@ import org.jspecify.annotations.Nullable;
  */
 record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
     private static final Map<DataType, Schema> SAME_VALUE = Map.ofEntries(
-            Map.entry(DataTypes.BooleanType, Schema.create(Type.BOOLEAN)),
-            Map.entry(DataTypes.ByteType, Schema.create(Type.INT)),
-            Map.entry(DataTypes.ShortType, Schema.create(Type.INT)),
-            Map.entry(DataTypes.IntegerType, Schema.create(Type.INT)),
-            Map.entry(DataTypes.LongType, Schema.create(Type.LONG)),
-            Map.entry(DataTypes.FloatType, Schema.create(Type.FLOAT)),
-            Map.entry(DataTypes.DoubleType, Schema.create(Type.DOUBLE)),
-            Map.entry(DataTypes.DateType, logical(LogicalTypes.date(), Type.INT)),
-            Map.entry(DataTypes.TimestampType, logical(LogicalTypes.timestampMicros(), Type.LONG)),
-            Map.entry(DataTypes.TimestampNTZType, logical(LogicalTypes.localTimestampMicros(), Type.LONG)));
+            Map.entry(DataTypes.BooleanType, Schema.create(Schema.Type.BOOLEAN)),
+            Map.entry(DataTypes.ByteType, Schema.create(Schema.Type.INT)),
+            Map.entry(DataTypes.ShortType, Schema.create(Schema.Type.INT)),
+            Map.entry(DataTypes.IntegerType, Schema.create(Schema.Type.INT)),
+            Map.entry(DataTypes.LongType, Schema.create(Schema.Type.LONG)),
+            Map.entry(DataTypes.FloatType, Schema.create(Schema.Type.FLOAT)),
+            Map.entry(DataTypes.DoubleType, Schema.create(Schema.Type.DOUBLE)),
+            Map.entry(DataTypes.DateType, logical(LogicalTypes.date(), Schema.Type.INT)),
+            Map.entry(DataTypes.TimestampType, logical(LogicalTypes.timestampMicros(), Schema.Type.LONG)),
+            Map.entry(DataTypes.TimestampNTZType, logical(LogicalTypes.localTimestampMicros(), Schema.Type.LONG)));
 
     static SparkType row(StructType type) {
         return struct(type, AvroTypes.ROW);
@@ -58,11 +57,11 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         if (same != null) {
             return new SparkType(type, same, value -> value);
         } else if (type instanceof StringType) {
-            return new SparkType(type, Schema.create(Type.STRING), text -> new Utf8(((UTF8String) text).getBytes()));
+            return new SparkType(type, Schema.create(Schema.Type.STRING), text -> new Utf8(((UTF8String) text).getBytes()));
         } else if (type.equals(DataTypes.BinaryType)) {
-            return new SparkType(type, Schema.create(Type.BYTES), bytes -> ByteBuffer.wrap((byte[]) bytes));
+            return new SparkType(type, Schema.create(Schema.Type.BYTES), bytes -> ByteBuffer.wrap((byte[]) bytes));
         } else if (type instanceof DecimalType decimal) {
-            Schema schema = logical(LogicalTypes.decimal(decimal.precision(), decimal.scale()), Type.BYTES);
+            Schema schema = logical(LogicalTypes.decimal(decimal.precision(), decimal.scale()), Schema.Type.BYTES);
             return new SparkType(type, schema, number -> ((Decimal) number).toJavaBigDecimal());
         } else if (type instanceof StructType struct) {
             return struct(struct, name);
@@ -121,7 +120,7 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         return key instanceof StringType
                 || (same != null
                         && same.getLogicalType() == null
-                        && List.of(Type.BOOLEAN, Type.INT, Type.LONG).contains(same.getType()));
+                        && List.of(Schema.Type.BOOLEAN, Schema.Type.INT, Schema.Type.LONG).contains(same.getType()));
     }
 
     /** Whether Spark takes a value for nullable changes with the query plan, and the dataset's schema shouldn't. */
@@ -133,7 +132,7 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         return from.isNullAt(index) ? null : toAvro.apply(from.get(index, type));
     }
 
-    private static Schema logical(LogicalType logical, Type type) {
+    private static Schema logical(LogicalType logical, Schema.Type type) {
         return logical.addToSchema(Schema.create(type));
     }
 }

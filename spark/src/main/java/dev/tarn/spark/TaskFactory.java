@@ -60,7 +60,7 @@ record TaskFactory(ClusterConfig cluster, String region, PushTarget target, byte
                 return new Finished(await(task.finish()));
             }
 
-            /** The blocks of an attempt that the manifest doesn't name are skipped. */
+            // The blocks of an attempt that the manifest doesn't name are skipped.
             @Override
             public void abort() {}
 

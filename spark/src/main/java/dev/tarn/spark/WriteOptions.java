@@ -22,18 +22,23 @@ record WriteOptions(CaseInsensitiveStringMap given) {
                         "This write takes the options " + allowed + " and " + TO_SEAL + ", not " + option);
             }
         }
-        if (!begun && !(given.containsKey("cluster") && given.containsKey("dataset"))) {
-            throw new IllegalArgumentException("The tarn format needs the options cluster and dataset");
-        }
     }
 
     /** The push that the job has begun, or else a new one. */
     TarnPush push() {
         if (given.containsKey(PUSH)) {
-            return TarnPush.claim(given.get(PUSH));
+            return TarnPush.claim(require(PUSH));
         }
-        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
-        return new TarnPush(given.get("cluster"), given.get("region"), given.get("dataset"), asOf);
+        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(require("asOf")) : AsOf.DEFAULT;
+        return new TarnPush(require("cluster"), given.get("region"), require("dataset"), asOf);
+    }
+
+    private String require(String option) {
+        String value = given.get(option);
+        if (value == null) {
+            throw new IllegalArgumentException("The tarn format needs the option " + option);
+        }
+        return value;
     }
 
     PushJob.Option[] toSeal() {

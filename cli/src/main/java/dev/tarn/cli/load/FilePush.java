@@ -56,15 +56,16 @@ public final class FilePush {
         Runtime.getRuntime().addShutdownHook(onSignal);
         try (InputFiles files = InputFiles.find(paths)) {
             Input input = new Input(files, job.dataset());
-            SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
-            DatasetCodec codec = DatasetCodec.of(schemas.dataset());
-            List<TaskResult> results = write(input, files.bytes(), codec);
-            schemas.register(admin);
-            sealing = true;
             try {
-                return awaitDone(job.commit(results, options));
-            } catch (DuplicateKeyException e) {
-                throw explain(e, input, codec);
+                return push(input, files.bytes(), options);
+            } catch (TarnException e) {
+                if (sealing || e.code() != ErrorCode.INVALID) {
+                    throw e;
+                }
+                // The first try's attempts aren't in the manifest, so what they wrote doesn't count.
+                Input wider = input.withNewColumns().orElseThrow(() -> e);
+                notes.accept("The input has new columns, which are added to the schema.");
+                return push(wider, files.bytes(), options);
             }
         } catch (IOException | RuntimeException e) {
             if (!sealing) {
@@ -73,6 +74,19 @@ public final class FilePush {
             throw e;
         } finally {
             Runtime.getRuntime().removeShutdownHook(onSignal);
+        }
+    }
+
+    private PushResult push(Input input, long bytes, PushJob.Option... options) throws IOException {
+        SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
+        DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+        List<TaskResult> results = write(input, bytes, codec);
+        schemas.register(admin);
+        sealing = true;
+        try {
+            return awaitDone(job.commit(results, options));
+        } catch (DuplicateKeyException e) {
+            throw explain(e, input, codec);
         }
     }
 

@@ -17,6 +17,8 @@ final class Meter {
 
     private Meter() {}
 
+    // The console is null again without a terminal from JDK 25 on.
+    @SuppressWarnings("SystemConsoleNull")
     static ProgressBar ofBytes(String task, long total) {
         Console console = System.console();
         boolean terminal = console != null && console.isTerminal();

@@ -1,0 +1,138 @@
+package dev.tarn.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.RecordDataset;
+import dev.tarn.client.Session;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cluster's own brokers stand in for the user's. */
+class IngestIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final String SCHEMA = """
+            {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "long"}]}""";
+
+    private final TestCluster cluster = TestCluster.shared();
+    private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
+    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Producer<byte[], byte[]> producer =
+            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void closeProducer() {
+        producer.close();
+    }
+
+    @Test
+    void takesJsonAvroAndDeletesAndGoesOnWhereItStopped() throws Exception {
+        String name = create("ingest-formats");
+        send(name, "1", "{\"n\":1}".getBytes(UTF_8));
+        send(name, "2", "{\"id\":2,\"n\":2}".getBytes(UTF_8));
+        send(name, "1", null);
+        send(name, "3", "{\"n\":\"x\"}".getBytes(UTF_8));
+        producer.flush();
+
+        CommandResult stopped = cluster.run(ingest(name, "--once"));
+        assertThat(stopped.exitCode()).isEqualTo(1);
+        assertThat(stopped.stderr()).contains("partition 0, offset 3", "'n'", "--skip-bad");
+        assertThat(cluster.tarn(ingest(name, "--once", "--skip-bad")).get("skipped").asInt()).isEqualTo(1);
+
+        send(name, "4", new byte[] {8, 10});
+        producer.flush();
+        String schema = dir.resolve("schema.avsc").toString();
+        assertThat(cluster.tarn(ingest(name, "--once", "--avro", schema)).get("messages").asInt()).isEqualTo(1);
+        await().atMost(PATIENCE).untilAsserted(() -> assertThat(Exports.rows(cluster, name))
+                .containsExactly("{'id':2,'n':2}", "{'id':4,'n':5}"));
+    }
+
+    @Test
+    void aKilledRunLosesNothingAndTakesNoKeyBackward() throws Exception {
+        String name = create("ingest-crash");
+        int messages = 300_000;
+        for (int n = 1; n <= messages; n++) {
+            send(name, String.valueOf(n % 100), ("{\"n\":" + n + "}").getBytes(UTF_8));
+        }
+        producer.flush();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            Watcher watcher = new Watcher(client.records(name));
+            runUntil(name, watcher, 1);
+            runUntil(name, watcher, messages);
+        }
+    }
+
+    private void runUntil(String name, Watcher watcher, long value) throws IOException, InterruptedException {
+        Process ingest = cluster.command(ingest(name))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        try {
+            await().atMost(PATIENCE).pollInterval(Duration.ofMillis(2)).until(() -> watcher.read() >= value);
+        } finally {
+            ingest.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Reads one key in a session, in which only a write of an older value can take it backward. */
+    private static final class Watcher {
+        private final RecordDataset dataset;
+        private final ReadOptions options = ReadOptions.in(new Session());
+        private long last;
+
+        Watcher(RecordDataset dataset) {
+            this.dataset = dataset;
+        }
+
+        long read() {
+            GenericRecord value = dataset.get(0L, options).value();
+            long now = value == null ? 0 : (Long) value.get("n");
+            assertThat(now).isGreaterThanOrEqualTo(last);
+            last = now;
+            return now;
+        }
+    }
+
+    private String[] ingest(String name, String... options) {
+        return ObjectArrays.concat(
+                new String[] {"ingest", name, "--brokers", brokers, "--topic", name}, options, String.class);
+    }
+
+    private void send(String topic, String key, byte[] value) {
+        producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value));
+    }
+
+    private String create(String name) throws Exception {
+        Path schema = Files.writeString(dir.resolve("schema.avsc"), SCHEMA);
+        cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", schema.toString());
+        try (Admin admin = Admin.create(settings)) {
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
+        }
+        return name;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tarn.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.Limits;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PushAndWriteIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private final TestCluster cluster = TestCluster.shared();
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aBadPushNamesItsRowAndChangesNothing() throws IOException {
+        String name = create("push-bad");
+        // It would fix the column's type as text, if a failed push left its schema behind.
+        assertFails(cluster.run("push", name, file("first.csv", "id,n\n1,none\n,2\n")), "first.csv, line 3", "null");
+        cluster.tarn("push", name, file("good.csv", "id,n\n1,10\n"));
+
+        String a = file("a.jsonl", "{'id':1,'n':1}\n{'id':2,'n':2}\n");
+        String b = file("b.csv", "id,n\n3,3\n\n2,4\n");
+        assertFails(cluster.run("push", name, a, b), "Duplicate key 2", a + ", line 2", b + ", line 4");
+        assertFails(cluster.run("push", name, file("c.jsonl", "{'id':1}\n{'id':2,'n':'x'}")), "line 2", "'n'");
+        assertFails(cluster.run("push", name, file("empty.jsonl", "")), "empty", "--confirm");
+        assertFails(cluster.run("push", name, dir.resolve("nowhere").toString()), "nowhere does not exist");
+        assertThat(cluster.run("push", name, a, "--as-of", "yesterday").exitCode()).isEqualTo(2);
+
+        assertThat(cluster.tarn("status", name).get("version").asInt()).isEqualTo(1);
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':10}");
+    }
+
+    @Test
+    void aPushOfTextAddsItsNewColumnsButNotAMisspeltOne() throws IOException {
+        String name = create("push-wider");
+        cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1,'at':[{'x':1}]}"));
+        assertFails(cluster.run("push", name, file("misspelt.csv", "id,m,at\n1,1,\n")), "line 2", "'m'");
+
+        cluster.tarn("push", name, file("wider.jsonl", "{'id':1,'n':2}\n{'id':2,'at':[{'x':3,'y':true}],'tier':'a'}"));
+        assertThat(Exports.rows(cluster, name))
+                .containsExactly(
+                        "{'id':1,'n':2,'at':null,'tier':null}",
+                        "{'id':2,'n':null,'at':[{'x':3,'y':true}],'tier':'a'}");
+    }
+
+    @Test
+    void aHeldPushCanBeInspectedAndThenServed() throws IOException {
+        String name = create("push-held");
+        cluster.tarn("write", name, file("stream.jsonl", "{'id':1,'n':-1}"));
+        String rows = file("rows.csv", "id,n\n1,1\n2,2\n");
+        assertFails(cluster.run("push", name, rows), "--as-of");
+
+        JsonNode held = cluster.tarn("push", name, rows, "--as-of", "1h", "--hold");
+        String push = held.get("push").asText();
+        assertThat(held.get("version").isNull()).isTrue();
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':-1}");
+        assertThat(Exports.rows(cluster, name, "--batch", push)).containsExactly("{'id':1,'n':1}", "{'id':2,'n':2}");
+
+        cluster.tarn("activate", name, "--push", push);
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':-1}", "{'id':2,'n':2}");
+    }
+
+    @Test
+    void pushesTenTimesItsHeapAndKeepsTheLatestRows() throws IOException {
+        String name = create("push-large");
+        Path file = dir.resolve("large.jsonl");
+        String padding = "x".repeat(8_000);
+        try (Writer out = Files.newBufferedWriter(file)) {
+            for (int row = 0; row < 85_000; row++) {
+                out.write("{\"id\":" + row % 1000 + ",\"at\":" + row * 7L % 85_000 + ",\"pad\":\"" + padding + "\"}\n");
+            }
+        }
+        ProcessBuilder push = cluster.command("push", name, file.toString(), "--latest-by", "at", "--json");
+        push.environment().put("TARN_JAVA_OPTS", "-Xmx64m");
+
+        assertThat(CommandRunner.run(push, "").json().path("keys").asInt()).isEqualTo(1000);
+        assertThat(cluster.tarn("get", name, "1").at("/values/0/at").asInt()).isEqualTo(84_007);
+    }
+
+    @Test
+    void theLargestValueIsPushedAndStreamed() throws IOException {
+        cluster.tarn("dataset", "create", "push-bytes", "--bytes", "--partitions", "2");
+        byte[] value = new byte[Limits.VALUE_BYTES];
+        new Random(1).nextBytes(value);
+        cluster.tarn("push", "push-bytes", opaqueRow("pushed", value));
+        cluster.tarn("write", "push-bytes", opaqueRow("streamed", value));
+        String tooLarge = opaqueRow("more", new byte[Limits.VALUE_BYTES + 1]);
+        assertFails(cluster.run("push", "push-bytes", tooLarge, "--as-of", "now"), "line 1", "limit");
+
+        try (TarnClient client = TarnClient.connect(cluster.config(), "central")) {
+            RawDataset dataset = client.raw("push-bytes");
+            assertThat(dataset.get("pushed".getBytes(UTF_8)).value()).isEqualTo(value);
+            await().atMost(PATIENCE).until(() -> dataset.get("streamed".getBytes(UTF_8)).value() != null);
+            assertThat(dataset.get("streamed".getBytes(UTF_8)).value()).isEqualTo(value);
+        }
+    }
+
+    @Test
+    void writeKeepsOrderAndSaysWhatWasSaved() throws IOException {
+        String name = create("write-order");
+        String ordered = IntStream.range(0, 30_000)
+                .mapToObj(row -> "{'id':" + row % 2 + ",'n':" + row + "}\n")
+                .collect(Collectors.joining());
+        assertThat(cluster.tarn("write", name, file("ordered.jsonl", ordered)).get("rows").asInt()).isEqualTo(30_000);
+
+        assertFails(cluster.run("write", name, file("bad.csv", "id,n\n7,7\n8,x\n")), "line 3", "Nothing was saved");
+        assertFails(
+                cluster.runWithInput("id,n\n2,2\n3,3\n4,x\n5,5\n", "write", name, "-"),
+                "standard input, line 4",
+                "The first 2 rows were saved, and no later one");
+        await().atMost(PATIENCE).untilAsserted(() -> assertThat(Exports.rows(cluster, name))
+                .containsExactly("{'id':0,'n':29998}", "{'id':1,'n':29999}", "{'id':2,'n':2}", "{'id':3,'n':3}"));
+    }
+
+    @Test
+    void writeSendsAPipesRowsAsTheyArrive() throws IOException, InterruptedException {
+        String name = create("write-pipe");
+        cluster.tarn("push", name, file("rows.csv", "id,n\n1,1\n"));
+        Process write = cluster.command("write", name, "-").start();
+        try (OutputStream pipe = write.getOutputStream()) {
+            pipe.write("{\"id\":1,\"n\":2}\n".getBytes(UTF_8));
+            pipe.flush();
+            await().atMost(PATIENCE).until(() -> cluster.tarn("get", name, "1").at("/values/0/n").asInt() == 2);
+        }
+        assertThat(write.waitFor()).isZero();
+    }
+
+    private String create(String name) {
+        cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "3");
+        return name;
+    }
+
+    private String opaqueRow(String key, byte[] value) throws IOException {
+        return file(key, "{'key':'" + key + "','value':'" + Base64.getEncoder().encodeToString(value) + "'}");
+    }
+
+    private String file(String name, String text) throws IOException {
+        return Files.writeString(dir.resolve(name), text.replace('\'', '"')).toString();
+    }
+
+    private static void assertFails(CommandResult result, String... words) {
+        assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+        assertThat(result.stderr()).contains(words);
+    }
+}

@@ -1,0 +1,202 @@
+package dev.tarn.spark;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.util.TaskCompletionListener;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real Spark, the shaded jar and a real cluster. */
+class SparkWriteIT {
+    private static final int ROWS_PER_TASK = 4_000;
+    private static final Set<String> FAULTS = ConcurrentHashMap.newKeySet();
+
+    private static TestCluster cluster;
+    private static SparkSession spark;
+
+    @TempDir
+    Path dir;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.shared();
+        spark = SparkSession.builder()
+                .master("local[2,4]")
+                .config("spark.ui.enabled", false)
+                .config("spark.driver.host", "127.0.0.1")
+                .config("spark.sql.session.timeZone", "UTC")
+                .getOrCreate();
+        // The tests fail tasks on purpose, and Spark would log each with its stack.
+        spark.sparkContext().setLogLevel("OFF");
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void failedKilledAndDoubledAttemptsLeaveNoDuplicateAndNoGap() throws IOException {
+        create("faults");
+        UDF1<Long, String> value = SparkWriteIT::valueWithFaults;
+        Dataset<Row> rows = spark.range(0, 4 * ROWS_PER_TASK, 1, 4)
+                .withColumn("text", udf(value, DataTypes.StringType).apply(col("id")));
+
+        writer(rows, "faults").save();
+
+        assertThat(FAULTS).containsExactlyInAnyOrder("failed", "killed", "finished in vain");
+        List<String> expected = LongStream.range(0, 4 * ROWS_PER_TASK)
+                .mapToObj(id -> "{\"id\":" + id + ",\"text\":\"" + text(id, id < 3 * ROWS_PER_TASK ? 1 : 0) + "\"}")
+                .sorted()
+                .toList();
+        assertThat(export("faults").stream().sorted().toList()).isEqualTo(expected);
+        cluster.tarn("verify", "faults");
+    }
+
+    /** Each fault strikes a task's first attempt at its last row, when most of its blocks are in the log. */
+    private static String valueWithFaults(long id) throws InterruptedException {
+        TaskContext task = TaskContext.get();
+        if (task.attemptNumber() == 0 && id % ROWS_PER_TASK == ROWS_PER_TASK - 1) {
+            if (task.partitionId() == 0) {
+                FAULTS.add("failed");
+                throw new IllegalStateException("injected");
+            } else if (task.partitionId() == 1) {
+                FAULTS.add("killed");
+                spark.sparkContext().killTaskAttempt(task.taskAttemptId(), true, "injected");
+                new CountDownLatch(1).await();
+            } else if (task.partitionId() == 2) {
+                // As with the loser of a speculative race, the attempt saves everything and its result is dropped.
+                task.addTaskCompletionListener((TaskCompletionListener) finished -> {
+                    FAULTS.add("finished in vain");
+                    throw new IllegalStateException("injected");
+                });
+            }
+        }
+        return text(id, task.attemptNumber());
+    }
+
+    private static String text(long id, int attempt) {
+        return id + " by attempt " + attempt + "x".repeat(1000);
+    }
+
+    @Test
+    void typesReadTheSameFromSparkAndFromItsParquetFiles() throws IOException {
+        Dataset<Row> rows = spark.sql("""
+                SELECT 9007199254740993L id, 1Y tiny, float('NaN') nan, 0.1D fraction, 'é' text, X'00FF' bytes,
+                  12345678901234567890.12BD wide, -1.5BD narrow, DATE'2030-01-31' day,
+                  TIMESTAMP'9999-12-31 23:59:59.999999' utc, TIMESTAMP_NTZ'2030-01-31 02:00:00' wall,
+                  array(array(1, null), array(), null) lists, map(7, named_struct('a b', true), 8, null) map,
+                  cast(null AS array<int>) absent""");
+        List<String> expected = List.of("{\"id\":9007199254740993,\"tiny\":1,\"nan\":\"NaN\",\"fraction\":0.1,"
+                + "\"text\":\"é\",\"bytes\":\"AP8=\",\"wide\":\"12345678901234567890.12\",\"narrow\":\"-1.5\","
+                + "\"day\":\"2030-01-31\",\"utc\":\"9999-12-31T23:59:59.999999Z\",\"wall\":\"2030-01-31T02:00:00\","
+                + "\"lists\":[[1,null],[],null],\"map\":{\"7\":{\"a b\":true},\"8\":null},\"absent\":null}");
+        create("types");
+        writer(rows, "types").save();
+        assertThat(export("types")).isEqualTo(expected);
+
+        for (boolean legacy : new boolean[] {false, true}) {
+            String folder = dir.resolve("legacy-" + legacy).toString();
+            spark.conf().set("spark.sql.parquet.writeLegacyFormat", legacy);
+            rows.write().parquet(folder);
+            cluster.tarn("push", "types", folder);
+            assertThat(export("types")).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void writesStreamedAfterTheCutWin() throws IOException {
+        create("cut");
+        cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "cut", "-");
+        try (TarnPush push = TarnPush.begin(cluster.file().toString(), "west", "cut")) {
+            cluster.runWithInput("{\"id\":1,\"n\":-2}", "write", "cut", "-");
+            spark.range(2)
+                    .withColumn("n", col("id"))
+                    .write()
+                    .format("tarn")
+                    .option("push", push.id())
+                    .mode("overwrite")
+                    .save();
+            assertThat(push.version()).isEqualTo(1);
+        }
+        assertThat(export("cut")).containsExactlyInAnyOrder("{\"id\":0,\"n\":0}", "{\"id\":1,\"n\":-2}");
+    }
+
+    @Test
+    void aBadWriteIsRefusedAndServesNothing() {
+        create("bad");
+        Dataset<Row> good = spark.range(3).toDF();
+        assertThatThrownBy(writer(good.union(spark.range(1).toDF()), "bad")::save)
+                .hasStackTraceContaining("the key 0 more than once");
+        assertThatThrownBy(writer(spark.sql("SELECT cast(null AS long) id"), "bad")::save)
+                .hasStackTraceContaining("can't be null");
+        assertThatThrownBy(writer(good.limit(0), "bad")::save).hasStackTraceContaining("empty");
+        assertThatThrownBy(writer(good, "bad").mode("append")::save).hasMessageContaining("overwrite");
+        assertThatThrownBy(writer(good, "bad").option("held", true)::save).hasMessageContaining("not held");
+        assertThat(cluster.tarn("status", "bad").get("version").asLong()).isZero();
+    }
+
+    @Test
+    void theExampleRuns() throws IOException {
+        cluster.tarn("dataset", "create", "example", "--key", "member_id", "--partitions", "2");
+        Path edges = Files.writeString(dir.resolve("edges"), "{\"from\":1,\"to\":3}\n{\"from\":1,\"to\":2}\n");
+        ProcessBuilder java = new ProcessBuilder(System.getProperty("java.home") + "/bin/java");
+        java.command().addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        java.command()
+                .addAll(List.of("-Dspark.master=local[2]", "-Dspark.ui.enabled=false", "-Dspark.driver.host=127.0.0.1"));
+        java.command().addAll(List.of("../examples/SparkPush.java", cluster.file().toString(), "east", "example", edges.toString()));
+        java.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+
+        CommandResult result = CommandRunner.run(java, "");
+
+        assertThat(result.stdout()).as(result.stderr()).contains("Version 1 is served");
+        assertThat(export("example")).containsExactly("{\"member_id\":1,\"connections\":2,\"friends\":[2,3]}");
+    }
+
+    private static void create(String dataset) {
+        cluster.tarn("dataset", "create", dataset, "--key", "id", "--partitions", "2");
+    }
+
+    private static DataFrameWriter<Row> writer(Dataset<Row> rows, String dataset) {
+        return rows.write()
+                .format("tarn")
+                .option("cluster", cluster.file().toString())
+                .option("dataset", dataset)
+                .mode("overwrite");
+    }
+
+    private List<String> export(String dataset) throws IOException {
+        Path file = Files.createTempDirectory(dir, dataset).resolve("rows.jsonl");
+        cluster.tarn("export", dataset, file.toString());
+        return Files.readAllLines(file);
+    }
+}
