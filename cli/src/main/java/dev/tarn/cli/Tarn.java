@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             RegionCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
             NodeCommand.Server.class,

@@ -1,0 +1,8 @@
+package dev.tarn.verify.chaos.bed;
+
+/** One direction between two regions. */
+final class Route {
+    volatile long delayMs;
+    /** Bytes wait, as they do in TCP when its packets are lost, and arrive once the cut heals. */
+    volatile boolean cut;
+}

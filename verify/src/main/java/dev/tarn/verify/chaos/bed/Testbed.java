@@ -1,0 +1,144 @@
+package dev.tarn.verify.chaos.bed;
+
+import static dev.tarn.local.Layout.REGIONS;
+
+import dev.tarn.client.TarnClient;
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.local.LocalNode;
+import dev.tarn.local.NodeOptions;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A local cluster of three regions that lie 30 to 80 ms apart. It has no gateways. */
+public final class Testbed implements AutoCloseable {
+    private static final long DESCRIBE_TIMEOUT_MS = 2_000;
+
+    private final Path dir;
+    private final LocalCluster cluster;
+    private final Network network = new Network();
+    private final NettyTransport direct;
+
+    /** Starts no node yet. */
+    public Testbed(Path dir, Layout layout) {
+        this.dir = dir.toAbsolutePath();
+        cluster = LocalCluster.create(dir, layout, config -> Network.place(withoutGateways(config)));
+        cluster.tieToThisProcess();
+        direct = new NettyTransport(cluster.config(), 1);
+        try {
+            for (String region : REGIONS) {
+                Files.writeString(hostsFile(region), Network.hostsFile(region));
+            }
+            cluster.nodes().forEach(node -> wrap(node, List.of()));
+            network.start(cluster.config());
+        } catch (IOException e) {
+            close();
+            throw new UncheckedIOException(e);
+        } catch (TarnException e) {
+            close();
+            throw e;
+        }
+    }
+
+    public Path logs() {
+        return dir.resolve("logs");
+    }
+
+    public List<LocalNode> nodes() {
+        return cluster.nodes();
+    }
+
+    public List<LocalNode> nodes(Role role) {
+        return nodes(node -> node.role() == role);
+    }
+
+    public List<LocalNode> nodes(String region) {
+        return nodes(node -> node.region().equals(region));
+    }
+
+    public List<LocalNode> nodes(Role role, String region) {
+        return nodes(node -> node.role() == role && node.region().equals(region));
+    }
+
+    public LocalNode node(String name) {
+        return cluster.node(name);
+    }
+
+    /** Connects in the background. The caller closes it. */
+    public RegionClient newClient(String region) {
+        return new RegionClient(cluster.config(), region);
+    }
+
+    /** What a server says of its replicas, whatever is cut; empty if it doesn't answer. */
+    public Optional<ServerReport> describe(LocalNode server) {
+        Call call = Call.newBuilder()
+                .setDescribeServer(Nothing.getDefaultInstance())
+                .build();
+        String address = server.config().listen() + ":" + server.config().port();
+        return TarnClient.await(direct.call(address, call, DESCRIBE_TIMEOUT_MS)
+                .handle((reply, failure) -> failure == null ? Optional.of(reply.getServerReport()) : Optional.empty()));
+    }
+
+    /** The sum of the nodes' Prometheus samples of a name that have all the labels. */
+    public static double metric(List<LocalNode> nodes, String name, String... labels) {
+        return nodes.stream()
+                .flatMap(node -> node.metrics().orElse("").lines())
+                .filter(line -> line.startsWith(name) && Stream.of(labels).allMatch(line::contains))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
+    /** Kills the nodes and deletes their data. Their logs stay. */
+    @Override
+    public void close() {
+        try (network;
+                direct) {
+            cluster.kill(cluster.nodes());
+            Disks.delete(dir.resolve("data"));
+        }
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    Network network() {
+        return network;
+    }
+
+    /** From the node's next start. */
+    void wrap(LocalNode node, List<String> wrapper) {
+        node.setOptions(new NodeOptions(
+                List.of("-Djdk.net.hosts.file=" + hostsFile(node.config().region())), wrapper));
+    }
+
+    private List<LocalNode> nodes(Predicate<NodeConfig> filter) {
+        return cluster.nodes(filter);
+    }
+
+    private Path hostsFile(String region) {
+        return dir.resolve(region + ".hosts");
+    }
+
+    private static ClusterConfig withoutGateways(ClusterConfig config) {
+        return new ClusterConfig(
+                config.id(),
+                config.nodes().stream()
+                        .filter(node -> node.role() != Role.GATEWAY)
+                        .toList());
+    }
+}

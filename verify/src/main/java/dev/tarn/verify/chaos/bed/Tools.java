@@ -1,0 +1,37 @@
+package dev.tarn.verify.chaos.bed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The programs that some faults need. */
+final class Tools {
+    private Tools() {}
+
+    /** Returns what the command printed. */
+    static String run(String... command) {
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+            if (process.onExit().join().exitValue() != 0) {
+                throw new IOException(output);
+            }
+            return output;
+        } catch (IOException e) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, String.join(" ", command) + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Empty if the program is missing or fails. */
+    static Optional<String> tryRun(String... command) {
+        try {
+            return Optional.of(run(command));
+        } catch (TarnException e) {
+            return Optional.empty();
+        }
+    }
+}

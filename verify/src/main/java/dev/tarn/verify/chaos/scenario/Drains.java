@@ -1,0 +1,72 @@
+package dev.tarn.verify.chaos.scenario;
+
+import static dev.tarn.local.Layout.REGIONS;
+
+import dev.tarn.client.Admin;
+import dev.tarn.local.LocalNode;
+import dev.tarn.local.Poll;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.verify.chaos.Run;
+import dev.tarn.verify.chaos.bed.Testbed;
+import java.time.Duration;
+import java.util.List;
+
+/** Clients follow a drain, and come back. */
+final class Drains {
+    private static final long FOLLOW_MS = 2_000;
+    private static final long WATCH_MS = 4_000;
+
+    private Drains() {}
+
+    static void region(Run run) {
+        String region = run.any(REGIONS);
+        List<LocalNode> servers = run.bed().nodes(Role.SERVER, region);
+        Admin admin = run.client(run.any(REGIONS)).admin();
+        run.mark("Drain " + region);
+        run.await("The drain", admin.setRegionDrained(region, true));
+        watchReadsLeave(run, servers);
+        run.push(region);
+        run.mark("Restore " + region);
+        run.await("The restore", admin.setRegionDrained(region, false));
+        watchReadsReturn(run, servers);
+    }
+
+    static void server(Run run) {
+        List<LocalNode> server = run.line(run.any(REGIONS), 0).subList(0, 1);
+        String name = server.getFirst().name();
+        Admin admin = run.client(run.any(REGIONS)).admin();
+        run.mark("Drain " + name);
+        run.await("The drain", admin.setServerDrained(name, true));
+        watchReadsLeave(run, server);
+        run.faults().kill(server);
+        run.recover();
+        run.mark("Restore " + name);
+        run.await("The restore", admin.setServerDrained(name, false));
+        watchReadsReturn(run, server);
+    }
+
+    private static void watchReadsLeave(Run run, List<LocalNode> servers) {
+        long drainedMs = run.nowMs();
+        long lastReadMs = drainedMs;
+        for (double keys = keysRead(servers); run.nowMs() < drainedMs + WATCH_MS; run.sleep(100)) {
+            double now = keysRead(servers);
+            lastReadMs = now > keys ? run.nowMs() : lastReadMs;
+            keys = now;
+        }
+        long tookMs = lastReadMs - drainedMs;
+        run.demand().within("Clients leave", FOLLOW_MS, figures -> tookMs);
+    }
+
+    private static void watchReadsReturn(Run run, List<LocalNode> servers) {
+        long restoredMs = run.nowMs();
+        double keys = keysRead(servers);
+        boolean returned = Poll.until(Duration.ofMinutes(1), () -> keysRead(servers) > keys);
+        long tookMs = run.nowMs() - restoredMs;
+        run.demand().that("Clients return", returned, returned ? "yes" : "no");
+        run.demand().within("Clients return", FOLLOW_MS, figures -> tookMs);
+    }
+
+    private static double keysRead(List<LocalNode> servers) {
+        return Testbed.metric(servers, "tarn_read_keys_total");
+    }
+}
