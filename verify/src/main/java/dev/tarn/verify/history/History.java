@@ -3,6 +3,7 @@ package dev.tarn.verify.history;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.BufferedReader;
@@ -20,7 +21,9 @@ import java.util.List;
  */
 public final class History {
     private static final String HEADER = "{\"format\":1}";
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = JsonMapper.builder()
+            .registerSubtypes(Event.class.getPermittedSubclasses())
+            .build();
 
     private final List<Event> events = new ArrayList<>();
 

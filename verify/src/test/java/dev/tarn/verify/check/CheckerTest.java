@@ -204,6 +204,7 @@ class CheckerTest {
     @Test
     void unknownWriteThatWasSeenCannotOutliveALaterOne() {
         long unknown = story.write(1, PUT, UNKNOWN, Event.NO_OFFSET);
+        story.nextOffset++;
         story.read(1, unknown);
         story.save(1, PUT);
         plant(() -> story.read(true, Answer.all(1, unknown)), SAVED);
