@@ -62,14 +62,21 @@ class IngestIT {
         CommandResult stopped = cluster.run(ingest(name, "--once"));
         assertThat(stopped.exitCode()).isEqualTo(1);
         assertThat(stopped.stderr()).contains("partition 0, offset 3", "'n'", "--skip-bad");
-        assertThat(cluster.tarn(ingest(name, "--once", "--skip-bad")).get("skipped").asInt()).isEqualTo(1);
+        assertThat(cluster.tarn(ingest(name, "--once", "--skip-bad"))
+                        .get("skipped")
+                        .asInt())
+                .isEqualTo(1);
 
         send(name, "4", new byte[] {8, 10});
         producer.flush();
         String schema = dir.resolve("schema.avsc").toString();
-        assertThat(cluster.tarn(ingest(name, "--once", "--avro", schema)).get("messages").asInt()).isEqualTo(1);
-        await().atMost(PATIENCE).untilAsserted(() -> assertThat(Exports.rows(cluster, name))
-                .containsExactly("{'id':2,'n':2}", "{'id':4,'n':5}"));
+        assertThat(cluster.tarn(ingest(name, "--once", "--avro", schema))
+                        .get("messages")
+                        .asInt())
+                .isEqualTo(1);
+        await().atMost(PATIENCE)
+                .untilAsserted(() ->
+                        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':2,'n':2}", "{'id':4,'n':5}"));
     }
 
     @Test

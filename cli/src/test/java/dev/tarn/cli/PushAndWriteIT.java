@@ -45,7 +45,8 @@ class PushAndWriteIT {
         assertFails(cluster.run("push", name, file("c.jsonl", "{'id':1}\n{'id':2,'n':'x'}")), "line 2", "'n'");
         assertFails(cluster.run("push", name, file("empty.jsonl", "")), "empty", "--confirm");
         assertFails(cluster.run("push", name, dir.resolve("nowhere").toString()), "nowhere does not exist");
-        assertThat(cluster.run("push", name, a, "--as-of", "yesterday").exitCode()).isEqualTo(2);
+        assertThat(cluster.run("push", name, a, "--as-of", "yesterday").exitCode())
+                .isEqualTo(2);
 
         assertThat(cluster.tarn("status", name).get("version").asInt()).isEqualTo(1);
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':10}");
@@ -60,8 +61,7 @@ class PushAndWriteIT {
         cluster.tarn("push", name, file("wider.jsonl", "{'id':1,'n':2}\n{'id':2,'at':[{'x':3,'y':true}],'tier':'a'}"));
         assertThat(Exports.rows(cluster, name))
                 .containsExactly(
-                        "{'id':1,'n':2,'at':null,'tier':null}",
-                        "{'id':2,'n':null,'at':[{'x':3,'y':true}],'tier':'a'}");
+                        "{'id':1,'n':2,'at':null,'tier':null}", "{'id':2,'n':null,'at':[{'x':3,'y':true}],'tier':'a'}");
     }
 
     @Test
@@ -111,7 +111,8 @@ class PushAndWriteIT {
         try (TarnClient client = TarnClient.connect(cluster.config(), "central")) {
             RawDataset dataset = client.raw("push-bytes");
             assertThat(dataset.get("pushed".getBytes(UTF_8)).value()).isEqualTo(value);
-            await().atMost(PATIENCE).until(() -> dataset.get("streamed".getBytes(UTF_8)).value() != null);
+            await().atMost(PATIENCE)
+                    .until(() -> dataset.get("streamed".getBytes(UTF_8)).value() != null);
             assertThat(dataset.get("streamed".getBytes(UTF_8)).value()).isEqualTo(value);
         }
     }
@@ -122,15 +123,20 @@ class PushAndWriteIT {
         String ordered = IntStream.range(0, 30_000)
                 .mapToObj(row -> "{'id':" + row % 2 + ",'n':" + row + "}\n")
                 .collect(Collectors.joining());
-        assertThat(cluster.tarn("write", name, file("ordered.jsonl", ordered)).get("rows").asInt()).isEqualTo(30_000);
+        assertThat(cluster.tarn("write", name, file("ordered.jsonl", ordered))
+                        .get("rows")
+                        .asInt())
+                .isEqualTo(30_000);
 
         assertFails(cluster.run("write", name, file("bad.csv", "id,n\n7,7\n8,x\n")), "line 3", "Nothing was saved");
         assertFails(
                 cluster.runWithInput("id,n\n2,2\n3,3\n4,x\n5,5\n", "write", name, "-"),
                 "standard input, line 4",
                 "The first 2 rows were saved, and no later one");
-        await().atMost(PATIENCE).untilAsserted(() -> assertThat(Exports.rows(cluster, name))
-                .containsExactly("{'id':0,'n':29998}", "{'id':1,'n':29999}", "{'id':2,'n':2}", "{'id':3,'n':3}"));
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(Exports.rows(cluster, name))
+                        .containsExactly(
+                                "{'id':0,'n':29998}", "{'id':1,'n':29999}", "{'id':2,'n':2}", "{'id':3,'n':3}"));
     }
 
     @Test
@@ -141,7 +147,9 @@ class PushAndWriteIT {
         try (OutputStream pipe = write.getOutputStream()) {
             pipe.write("{\"id\":1,\"n\":2}\n".getBytes(UTF_8));
             pipe.flush();
-            await().atMost(PATIENCE).until(() -> cluster.tarn("get", name, "1").at("/values/0/n").asInt() == 2);
+            await().atMost(PATIENCE)
+                    .until(() ->
+                            cluster.tarn("get", name, "1").at("/values/0/n").asInt() == 2);
         }
         assertThat(write.waitFor()).isZero();
     }

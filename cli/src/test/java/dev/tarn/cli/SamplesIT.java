@@ -3,6 +3,7 @@ package dev.tarn.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Lists;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
@@ -19,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.common.collect.Lists;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -106,8 +106,14 @@ class SamplesIT {
         String name = create(drivers, "driver_id");
         assertRefused(cluster.run("push", name, drivers.toString()), "Duplicate key 100", drivers + ", row ");
         assertRefused(cluster.run("push", name, drivers.toString(), "--latest-by", "created"), "tie");
-        assertThat(cluster.tarn("push", name, drivers.toString(), "--latest-by", "event_timestamp").get("keys").asInt()).isEqualTo(5);
-        assertThat(cluster.tarn("get", name, "1001").at("/values/0/avg_daily_trips").asInt()).isEqualTo(1000);
+        assertThat(cluster.tarn("push", name, drivers.toString(), "--latest-by", "event_timestamp")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(5);
+        assertThat(cluster.tarn("get", name, "1001")
+                        .at("/values/0/avg_daily_trips")
+                        .asInt())
+                .isEqualTo(1000);
 
         Path maps = SAMPLES.resolve("formats/nested_maps.snappy.parquet");
         assertRefused(cluster.run("push", create(maps, "b"), maps.toString()), "Duplicate key 1", "row 1", "row 2");

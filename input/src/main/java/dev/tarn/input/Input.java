@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.records.Row;
+import dev.tarn.records.Schemas;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tarn.records.Schemas;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -27,7 +27,12 @@ public final class Input {
 
     /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */
     public Input(InputFiles files, Dataset dataset) {
-        this(files, dataset, Columns.of(dataset).types().isEmpty() ? survey(files, dataset).map(Shape::rowSchema) : Optional.empty());
+        this(
+                files,
+                dataset,
+                Columns.of(dataset).types().isEmpty()
+                        ? survey(files, dataset).map(Shape::rowSchema)
+                        : Optional.empty());
     }
 
     private Input(InputFiles files, Dataset dataset, Optional<Schema> textSchema) {
@@ -35,7 +40,8 @@ public final class Input {
         this.dataset = dataset;
         Columns known = Columns.of(dataset);
         Columns textColumns = textSchema.map(known::with).orElse(known);
-        textSchema.ifPresent(schema -> schemas.put(schema, textFiles(files).getFirst().name()));
+        textSchema.ifPresent(
+                schema -> schemas.put(schema, textFiles(files).getFirst().name()));
         Map<String, Schema> folderTypes = folderTypes(files.list(), known);
         // Files of one schema share one instance of it, by which the codec knows it again.
         Map<Schema, Schema> distinct = new HashMap<>();
@@ -110,8 +116,12 @@ public final class Input {
                 bytes -> {});
         Shape all = Shape.ofRows();
         shapes.forEach(all::merge);
-        all.settleGuesses(known.keys(), column -> !known.types().containsKey(column) && text.stream()
-                .allMatch(file -> file.format() == Format.CSV || file.folderColumns().containsKey(column)));
+        all.settleGuesses(
+                known.keys(),
+                column -> !known.types().containsKey(column)
+                        && text.stream()
+                                .allMatch(file -> file.format() == Format.CSV
+                                        || file.folderColumns().containsKey(column)));
         return all.isEmpty() ? Optional.empty() : Optional.of(all);
     }
 

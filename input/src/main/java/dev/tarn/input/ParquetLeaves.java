@@ -45,7 +45,9 @@ final class ParquetLeaves {
             case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
                 field(Schema.create(Schema.Type.STRING), value -> new Utf8(((ByteBuffer) value).array()));
             case LogicalType.UuidType _ ->
-                field(LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING)), value -> uuid((ByteBuffer) value));
+                field(
+                        LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING)),
+                        value -> uuid((ByteBuffer) value));
             case LogicalType.Float16Type _ ->
                 field(
                         Schema.create(Schema.Type.FLOAT),

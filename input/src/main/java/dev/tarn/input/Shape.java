@@ -2,13 +2,13 @@ package dev.tarn.input;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import dev.tarn.records.Types;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.Types;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -18,14 +18,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The kinds of value seen at one spot of some JSON rows, from which a type is inferred. Not thread-safe. */
 final class Shape {
@@ -164,7 +164,8 @@ final class Shape {
                 names.add(field.getKey());
             }
         }
-        boolean same = types.equals(known.getFields().stream().map(Schema.Field::schema).toList());
+        boolean same = types.equals(
+                known.getFields().stream().map(Schema.Field::schema).toList());
         return same ? known : AvroTypes.record(known.getFullName(), names, types);
     }
 

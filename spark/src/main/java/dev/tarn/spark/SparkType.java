@@ -57,7 +57,8 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         if (same != null) {
             return new SparkType(type, same, value -> value);
         } else if (type instanceof StringType) {
-            return new SparkType(type, Schema.create(Schema.Type.STRING), text -> new Utf8(((UTF8String) text).getBytes()));
+            return new SparkType(
+                    type, Schema.create(Schema.Type.STRING), text -> new Utf8(((UTF8String) text).getBytes()));
         } else if (type.equals(DataTypes.BinaryType)) {
             return new SparkType(type, Schema.create(Schema.Type.BYTES), bytes -> ByteBuffer.wrap((byte[]) bytes));
         } else if (type instanceof DecimalType decimal) {
@@ -120,7 +121,8 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
         return key instanceof StringType
                 || (same != null
                         && same.getLogicalType() == null
-                        && List.of(Schema.Type.BOOLEAN, Schema.Type.INT, Schema.Type.LONG).contains(same.getType()));
+                        && List.of(Schema.Type.BOOLEAN, Schema.Type.INT, Schema.Type.LONG)
+                                .contains(same.getType()));
     }
 
     /** Whether Spark takes a value for nullable changes with the query plan, and the dataset's schema shouldn't. */

@@ -5,8 +5,6 @@ import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -14,20 +12,17 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
-import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
-import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
@@ -172,8 +167,11 @@ class SparkWriteIT {
         ProcessBuilder java = new ProcessBuilder(System.getProperty("java.home") + "/bin/java");
         java.command().addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         java.command()
-                .addAll(List.of("-Dspark.master=local[2]", "-Dspark.ui.enabled=false", "-Dspark.driver.host=127.0.0.1"));
-        java.command().addAll(List.of("../examples/SparkPush.java", cluster.file().toString(), "east", "example", edges.toString()));
+                .addAll(List.of(
+                        "-Dspark.master=local[2]", "-Dspark.ui.enabled=false", "-Dspark.driver.host=127.0.0.1"));
+        java.command()
+                .addAll(List.of(
+                        "../examples/SparkPush.java", cluster.file().toString(), "east", "example", edges.toString()));
         java.environment().put("CLASSPATH", System.getProperty("java.class.path"));
 
         CommandResult result = CommandRunner.run(java, "");
