@@ -127,11 +127,13 @@ final class KafkaFiles {
         KafkaScheduler scheduler = new KafkaScheduler(1);
         LogManager logs = logManager(scheduler, failures);
         scheduler.startup();
+        boolean recovered = false;
         try {
             logs.loadLogs(logs.initialDefaultConfig(), Map.of(), log -> false);
             if (failures.hasOfflineLogDir(dir().toString())) {
                 throw new IOException("Kafka could not read " + dir());
             }
+            recovered = true;
             Map<TopicPartition, Long> saved = new OffsetCheckpointFile(
                             dir().resolve("replication-offset-checkpoint").toFile(), failures)
                     .read();
@@ -142,6 +144,10 @@ final class KafkaFiles {
         } finally {
             scheduler.shutdown();
             logs.shutdown();
+            if (!recovered) {
+                // Kafka marks the directory clean even if a partition failed to load.
+                new CleanShutdownFileHandler(dir().toString()).delete();
+            }
         }
     }
 

@@ -61,17 +61,9 @@ class RecoveryIT {
         assertNothingLost(wiped);
     }
 
-    /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */
     @Test
     void anOldCleanCopyAndALaggingNodeWaitForTheOnlyWholeDisk() throws Exception {
-        cluster.stopCleanly(0);
-        cluster.backUp(0);
-        cluster.kill(2);
-        cluster.start(0);
-        writer.awaitProgress();
-        cluster.kill(0, 1);
-        cluster.restoreBackup(0);
-
+        leaveNodeOneWithTheOnlyWholeDisk();
         cluster.start(0, 2);
         awaitOutput(0, "this disk is a copy");
         assertThat(cluster.ready(0)).isFalse();
@@ -80,30 +72,38 @@ class RecoveryIT {
         assertNothingLost(0);
     }
 
-    @LongTest
-    void anOldSnapshotThatReturnsLastLosesNothing() throws Exception {
-        returnLastWithAnOldSnapshot(true);
-        assertNothingLost(0);
-    }
-
     /** The same faults, to show that they do harm and that the check sees it. */
-    @Test
-    void withoutTheGuardItLosesSavedRecords() throws Exception {
-        returnLastWithAnOldSnapshot(false);
+    @LongTest
+    void withoutTheGuardTheyLoseSavedRecords() throws Exception {
+        leaveNodeOneWithTheOnlyWholeDisk();
+        cluster.start(false, 0, 2);
+        writer.awaitProgress();
         long lost = writer.lostAsSeenFrom("east");
         System.out.println("Without the guard, " + lost + " of " + writer.savedCount() + " saved records were lost");
         assertThat(lost).isPositive();
     }
 
-    /** Kafka takes the last to return for the last leader. */
-    private void returnLastWithAnOldSnapshot(boolean guarded) throws Exception {
+    /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */
+    private void leaveNodeOneWithTheOnlyWholeDisk() throws Exception {
+        cluster.stopCleanly(0);
+        cluster.backUp(0);
+        cluster.stopCleanly(2);
+        cluster.start(0);
+        writer.awaitProgress();
+        cluster.kill(0, 1);
+        cluster.restoreBackup(0);
+    }
+
+    @LongTest
+    void anOldSnapshotThatReturnsLastLosesNothing() throws Exception {
         snapshotWhileRunning(0);
         cluster.kill(0, 1, 2);
         cluster.restoreSnapshot(0);
-        cluster.start(guarded, 1, 2);
-        cluster.awaitReady(1, 2);
-        cluster.start(guarded, 0);
+        cluster.start(1, 2);
+        writer.awaitProgress();
+        cluster.start(0);
         awaitWhole();
+        assertNothingLost(0);
     }
 
     @Test

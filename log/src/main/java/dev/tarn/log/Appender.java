@@ -34,7 +34,6 @@ final class Appender implements AutoCloseable {
     private static final int OVERHEAD_BYTES = 128;
     private static final long RETRY_MS = 2;
     private static final long IDLE_MS = 200;
-    private static final long REMAKE_PRODUCER_MS = 500;
 
     private final Lane lane;
     private final Supplier<Producer<byte[], byte[]>> producers;
@@ -87,7 +86,7 @@ final class Appender implements AutoCloseable {
     }
 
     private void lineUpArrivals() throws InterruptedException {
-        long waitMs = lines.isEmpty() ? IDLE_MS : producer == null ? REMAKE_PRODUCER_MS : RETRY_MS;
+        long waitMs = lines.isEmpty() ? IDLE_MS : RETRY_MS;
         Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())

@@ -38,6 +38,9 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
         try {
             Limits.check("A log record's size in bytes", value.length, Limits.LOG_RECORD_BYTES);
+            if (partition < 0) {
+                throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
+            }
             return appender(Lane.of(topic)).append(names.getUnchecked(topic), partition, value);
         } catch (TarnException refused) {
             return CompletableFuture.failedFuture(refused);
