@@ -23,8 +23,9 @@ Copies are assigned by Tarn, since Kafka's own placement silently uses two regio
   "outcome unknown" exactly.
 - **One consumer for many cursors.** A consumer per partition would cost a thread and connections each. The budget counts
   records handed to callers as well as those read ahead, or 300 waiting cursors would each get a full fetch at once.
-- **Followers fetch every 50 ms.** They learn that a record is saved only from their next fetch, which by default adds
-  500 ms to a quiet partition. Save-to-read in another region's copy measured 67 ms at the median.
+- **Followers fetch every 100 ms.** They learn that a record is saved only from their next fetch, which by default adds
+  500 ms to a quiet partition. At 50 ms, as in the table below, save-to-read on a quiet partition measured 67 ms at the
+  median, but idle fetches weighed on a two-core machine.
 - **Socket buffers are left to the kernel.** Linux caps an explicit size at `wmem_max` and then stops tuning it.
 
 ## Measurements

@@ -88,7 +88,7 @@ final class BrokerSettings {
         int cores = Runtime.getRuntime().availableProcessors();
         set("replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector");
         // A follower learns that a record is saved only from its next fetch, and its readers wait for that.
-        set("replica.fetch.wait.max.ms", 50);
+        set("replica.fetch.wait.max.ms", 100);
         set("replica.fetch.max.bytes", 4 << 20);
         set("replica.fetch.response.max.bytes", 8 << 20);
         // Each append waits for the disk, so more threads than cores pay.

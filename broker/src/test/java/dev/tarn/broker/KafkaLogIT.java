@@ -139,8 +139,8 @@ class KafkaLogIT {
         LogCluster.eventually("it is gone", () -> !admin.topics().get().contains(topic));
     }
 
-    private static Topic create(Topic topic, int partitions) throws Exception {
-        admin.create(topic, partitions).get();
+    private static Topic create(Topic topic, int partitions) {
+        LogCluster.create(admin, topic, partitions);
         return topic;
     }
 

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -187,6 +188,13 @@ final class LogCluster implements AutoCloseable {
             int id = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
             return config.nodes().stream().map(KafkaLayout::brokerId).toList().indexOf(id);
         }
+    }
+
+    /** Repeats the call after a timeout, as a controller does. */
+    static void create(LogAdmin admin, Topic topic, int partitions) {
+        eventually(
+                "the topic is created",
+                () -> admin.create(topic, partitions).thenApply(_ -> true).get());
     }
 
     static void eventually(String what, Callable<Boolean> condition) {

@@ -42,10 +42,10 @@ final class Writer implements AutoCloseable {
     private final AtomicLong longestWaitNanos = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
 
-    Writer(ClusterConfig cluster) throws Exception {
+    Writer(ClusterConfig cluster) {
         this.cluster = cluster;
         try (LogAdmin admin = new KafkaLogAdmin(cluster)) {
-            admin.create(TOPIC, PARTITIONS).get();
+            LogCluster.create(admin, TOPIC, PARTITIONS);
         }
         log = new KafkaLog(cluster, "east");
         for (int partition = 0; partition < PARTITIONS; partition++) {

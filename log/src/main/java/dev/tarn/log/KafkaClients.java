@@ -32,6 +32,7 @@ public final class KafkaClients {
 
     public Admin admin() {
         Map<String, Object> settings = common(Lane.LIVE);
+        settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS / 3);
         settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
         return Admin.create(settings);
     }
@@ -61,8 +62,9 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
-        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it.
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
+        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. That is common
+        // in a push, while the stream's cursors mostly idle.
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, lane == Lane.LIVE ? 300 : 100);
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, lane.batchBytes);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
         // Also how long a consumer stays with a copy that has stopped following its leader.
