@@ -38,7 +38,7 @@ public final class LocalCluster {
     /** In a node's environment: the pid of a process that it must not outlive. */
     public static final String OWNER_VARIABLE = "TARN_OWNER_PID";
 
-    private static final Duration READY_TIMEOUT = Duration.ofMinutes(4);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(6);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
 

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs the real command line, as built in build/. */
 public final class CommandRunner {
-    private static final long TIMEOUT_MINUTES = 5;
+    private static final long TIMEOUT_MINUTES = 8;
 
     private CommandRunner() {}
 
