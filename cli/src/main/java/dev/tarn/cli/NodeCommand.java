@@ -5,11 +5,15 @@ import dev.tarn.broker.BrokerNode;
 import dev.tarn.controller.ControllerNode;
 import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs one node of the cluster file in the foreground, until a signal stops it. */
@@ -27,6 +32,12 @@ abstract class NodeCommand extends Subcommand {
     @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's name in the cluster file.")
     @Nullable
     String name;
+
+    @Option(
+            names = "--insecure",
+            description = "Listen beyond loopback without certificates. Whoever can reach the node can read and change"
+                    + " all data.")
+    boolean insecure;
 
     NodeCommand(Role role) {
         this.role = role;
@@ -39,6 +50,7 @@ abstract class NodeCommand extends Subcommand {
     @Override
     final void run() throws IOException, InterruptedException {
         NodeConfig node = findNode();
+        checkExposure(node);
         openAllJars();
         exitWithOwner();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
@@ -60,6 +72,15 @@ abstract class NodeCommand extends Subcommand {
             throw wrongUsage(name + " is a " + node.role() + " node; start it with: tarn " + node.role() + " " + name);
         }
         return node;
+    }
+
+    private void checkExposure(NodeConfig node) throws UnknownHostException {
+        if (!insecure && !InetAddress.getByName(node.listen()).isLoopbackAddress()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    node.name() + " would listen on " + node.listen() + " without TLS or authentication. "
+                            + "Make certificates with `tarn security init`, or start it with --insecure");
+        }
     }
 
     private static void stop(Started started, MonitoringServer monitoring, Logger log) {
