@@ -37,6 +37,13 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Otherwise the last build's shaded jar, with its stale libraries, would be shaded again. -->
+          <forceCreation>true</forceCreation>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- Spark has its own versions of most of our libraries, and a job may have Tarn's client too. -->
         <artifactId>maven-shade-plugin</artifactId>
         <version>3.6.2</version>

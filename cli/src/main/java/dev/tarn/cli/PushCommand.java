@@ -89,6 +89,7 @@ final class PushCommand extends Subcommand {
 
     private void report(PushResult result) {
         String id = DatasetReport.pushId(result.pushId());
+        String keys = "%,d %s".formatted(result.keys(), result.keys() == 1 ? "key" : "keys");
         ObjectNode document = Output.object()
                 .put("version", result.held() ? null : result.version())
                 .put("keys", result.keys())
@@ -98,9 +99,8 @@ final class PushCommand extends Subcommand {
         print(
                 document,
                 result.held()
-                        ? "Push %s has %,d keys, and is held. Serve it with: tarn activate %s --push %s"
-                                .formatted(id, result.keys(), name, id)
-                        : "Version %d of %s is served, with %,d keys."
-                                .formatted(result.version(), name, result.keys()));
+                        ? "Push %s has %s, and is held. Serve it with: tarn activate %s --push %s"
+                                .formatted(id, keys, name, id)
+                        : "Version %d of %s is served, with %s.".formatted(result.version(), name, keys));
     }
 }

@@ -13,7 +13,6 @@ import me.tongfei.progressbar.ProgressBarStyle;
 final class Meter {
     private static final int WIDTH = 80;
     private static final long MEBIBYTE = 1 << 20;
-    private static final long KIBIBYTE = 1 << 10;
 
     private Meter() {}
 
@@ -26,7 +25,7 @@ final class Meter {
         return new ProgressBarBuilder()
                 .setTaskName(task)
                 .setInitialMax(total)
-                .setUnit(large ? " MiB" : " KiB", large ? MEBIBYTE : KIBIBYTE)
+                .setUnit(large ? " MiB" : " B", large ? MEBIBYTE : 1)
                 .setStyle(ProgressBarStyle.ASCII)
                 .setUpdateIntervalMillis(terminal ? 200 : 10_000)
                 .setConsumer(
