@@ -146,7 +146,7 @@ final class Checkpointer {
                 CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
                         ? CompletableFuture.completedFuture(true)
                         : parts.get(i - PARTITIONS_AT_ONCE);
-                parts.add(turn.thenCompose(unused -> write(partition)));
+                parts.add(turn.thenCompose(_ -> write(partition)));
             }
             return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                     .thenApply(

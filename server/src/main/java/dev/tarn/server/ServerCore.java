@@ -241,8 +241,7 @@ public final class ServerCore implements CallHandler {
     public CompletableFuture<Void> close() {
         control.close();
         return CompletableFuture.completedFuture(this)
-                .thenComposeAsync(
-                        unused -> CompletableFuture.allOf(activity.stop(), replicas.close()), resources.loop())
+                .thenComposeAsync(_ -> CompletableFuture.allOf(activity.stop(), replicas.close()), resources.loop())
                 .whenComplete((done, failure) -> disk.close());
     }
 }

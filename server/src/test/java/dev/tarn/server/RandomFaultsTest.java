@@ -101,7 +101,7 @@ class RandomFaultsTest {
 
     private void write(Rig rig, String key, int step, boolean put) {
         DatasetCodec codec = DatasetCodec.of(rig.dataset());
-        TreeMap<Integer, Saved> writes = history.computeIfAbsent(key, unused -> new TreeMap<>());
+        TreeMap<Integer, Saved> writes = history.computeIfAbsent(key, _ -> new TreeMap<>());
         var record = Rig.record(key).setSchemaFingerprint(KeyHash.of(SCHEMA.getBytes(UTF_8)));
         boolean whole = writes.isEmpty() || put;
         if (whole) {

@@ -54,9 +54,9 @@ final class TestServer implements Transport {
 
     private final Rig rig;
     private final Loop loop;
-    private @Nullable Process process;
+    private @Nullable Incarnation process;
 
-    private record Process(ServerCore core, ReadService reads) {}
+    private record Incarnation(ServerCore core, ReadService reads) {}
 
     TestServer(Rig rig, NodeConfig node) {
         this.rig = rig;
@@ -70,7 +70,7 @@ final class TestServer implements Transport {
         Executor work = job -> loop.schedule(1, job);
         Resources.Lane lane = new Resources.Lane(this, work);
         Resources resources = new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT);
-        process = new Process(
+        process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> 0),
                 new ReadService(catalog, loop, work, meters));
     }
@@ -215,7 +215,7 @@ final class TestServer implements Transport {
         throw new AssertionError("Servers don't send gets");
     }
 
-    private Process process() {
+    private Incarnation process() {
         return Objects.requireNonNull(process, "The server is down");
     }
 

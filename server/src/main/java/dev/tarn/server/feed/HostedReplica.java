@@ -79,8 +79,7 @@ final class HostedReplica {
         Map<Long, HostedBase> unneeded = new LinkedHashMap<>(bases);
         for (Push push : States.neededPushes(dataset)) {
             unneeded.remove(push.getId());
-            bases.computeIfAbsent(push.getId(), unused -> new HostedBase(this, push))
-                    .update(push);
+            bases.computeIfAbsent(push.getId(), _ -> new HostedBase(this, push)).update(push);
         }
         bases.keySet().removeAll(unneeded.keySet());
         basesChanged();

@@ -46,7 +46,7 @@ final class Quotas {
         private double paidOffAtMs = Double.NEGATIVE_INFINITY;
 
         synchronized boolean isSmall(long nowMs) {
-            paidOffAtMs = Math.max(paidOffAtMs, nowMs);
+            paidOffAtMs = Math.max(paidOffAtMs, (double) nowMs);
             return paidOffAtMs - nowMs < BURST_MS;
         }
 

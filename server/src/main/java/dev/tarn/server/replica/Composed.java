@@ -25,6 +25,8 @@ public final class Composed {
     private final ComposedValue parts;
 
     /**
+     * What a key reads as.
+     *
      * @param value null for an absent key
      * @param position what a replica must have reached to give this answer or a later one
      */

@@ -66,7 +66,7 @@ public final class Budget {
         });
         CompletableFuture<T> result = turn.thenCompose(admitted -> {
             timer.cancel();
-            return turn.thenCompose(unused -> step.get())
+            return turn.thenCompose(_ -> step.get())
                     .whenCompleteAsync((value, failure) -> ended(failure == null ? bytes.applyAsLong(value) : 0), loop);
         });
         queue.add(admit);

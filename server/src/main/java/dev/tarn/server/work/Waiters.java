@@ -27,7 +27,7 @@ public final class Waiters {
         Waiter waiter = new Waiter(condition, new CompletableFuture<>());
         waiting.add(waiter);
         Loop.Timer timer = loop.schedule(waitMs, () -> waiter.result().complete(false));
-        return waiter.result().whenComplete((unused, failure) -> {
+        return waiter.result().whenComplete((_, failure) -> {
             timer.cancel();
             waiting.remove(waiter);
         });
