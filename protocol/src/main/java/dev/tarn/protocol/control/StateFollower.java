@@ -35,6 +35,8 @@ public final class StateFollower implements AutoCloseable {
     private static final long STALE_MS = 2_500;
     private static final long RETRY_MS = 200;
     private static final long PROBE_MS = 5_000;
+    /** While its sources are stale, it keeps asking this many of the first, where freshness is likeliest to return. */
+    private static final int PROBED_WHILE_STALE = 4;
 
     private final Loop loop;
     private final Transport transport;
@@ -128,8 +130,9 @@ public final class StateFollower implements AutoCloseable {
         timeoutMs = TIMEOUT_MS;
         if (!fresh) {
             moveOn(asked);
+            probePreferred(asked, PROBED_WHILE_STALE);
         } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
-            probePreferred(asked);
+            probePreferred(asked, Integer.MAX_VALUE);
         }
         loop.execute(this::poll);
     }
@@ -147,20 +150,22 @@ public final class StateFollower implements AutoCloseable {
         loop.schedule(allFailed ? RETRY_MS : 0, this::poll);
     }
 
-    /** Takes the source after that one, and returns how many there are. */
+    /** Takes the source after that one, unless a probe has found a better meanwhile, and returns how many there are. */
     private int moveOn(String from) {
         List<String> all = sources.get().stream().distinct().toList();
-        source = all.isEmpty() ? null : all.get((all.indexOf(from) + 1) % all.size());
+        if (from.equals(source)) {
+            source = all.isEmpty() ? null : all.get((all.indexOf(from) + 1) % all.size());
+        }
         return all.size();
     }
 
     /** Asks beside the running poll, so that a source that is still silent costs no freshness. */
-    private void probePreferred(String current) {
+    private void probePreferred(String current, int amongFirst) {
         lastProbeMs = loop.nowMs();
         List<String> all = sources.get();
         int rank = all.contains(current) ? all.indexOf(current) : all.size();
         if (rank > 0) {
-            String preferred = all.get(Math.floorMod(probes++, rank));
+            String preferred = all.get(Math.floorMod(probes++, Math.min(rank, amongFirst)));
             sync(preferred, 0).thenAccept(fresh -> {
                 if (fresh) {
                     source = preferred;
