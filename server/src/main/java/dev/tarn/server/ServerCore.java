@@ -121,7 +121,6 @@ public final class ServerCore implements CallHandler {
             stateUnsaved = true;
             followControl();
             reporter.sendSoon();
-            useDisk();
         });
         control.start();
         activity.repeat(FOLLOW_MS, this::followControl);
