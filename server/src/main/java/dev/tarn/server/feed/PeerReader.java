@@ -120,13 +120,18 @@ final class PeerReader implements StreamSource {
         replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
         if (!step.taken() && !replica.writer().standing()) {
             onEnd.accept(Ending.NEEDS_LOG);
-        } else if (!leader && (replica.position() >= latest.position() || replica.lagMs() <= Timing.STALE_MS)) {
+        } else if (!leader && (replica.position() >= latest.position() || canGoOnAlone())) {
             onEnd.accept(Ending.COPIED);
         } else if (!bulk && host.nowMs() - latest.freshAsOfMs() > Timing.STALE_MS) {
             onEnd.accept(Ending.FAILED);
         } else {
             next();
         }
+    }
+
+    /** The log alone can't finish a copy from a compacted store, however fresh that copy is. */
+    private boolean canGoOnAlone() {
+        return replica.lagMs() <= Timing.STALE_MS && replica.stream().state().complete();
     }
 
     private void failed(TarnException failure) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>the first replica ahead in line that is fresh;
- *   <li>else, if this one is far behind, the nearest peer that has more, until it has no more;
+ *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more, until it has no more;
  *   <li>else the log.
  * </ol>
  *
@@ -81,7 +81,7 @@ final class StreamPuller {
     }
 
     private void doWithoutLeader(Survey survey) {
-        if (replica.view().caughtUp() && replica.lagMs() <= Timing.FAR_BEHIND_MS) {
+        if (replica.view().serving() && replica.lagMs() <= Timing.FAR_BEHIND_MS) {
             readLog();
             return;
         }
@@ -121,7 +121,7 @@ final class StreamPuller {
         }
         // Two that both make their way through the log gain nothing by taking turns to copy from each other.
         return peer.feed().getServing()
-                && (!replica.view().caughtUp()
+                && (!replica.view().serving()
                         || peer.freshAsOfMs() > replica.view().freshAsOfMs() + Timing.STALE_MS);
     }
 
