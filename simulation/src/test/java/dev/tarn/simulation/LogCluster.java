@@ -1,0 +1,102 @@
+package dev.tarn.simulation;
+
+import dev.tarn.log.Topic;
+import dev.tarn.log.memory.MemoryConnection;
+import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** The log, and what stands between it and its users. */
+final class LogCluster {
+    /** What an outage holds up. */
+    enum Traffic {
+        REQUESTS,
+        REPLIES,
+        /** As when a region's copy has fallen behind, while appends go through. */
+        RECORDS
+    }
+
+    record Outage(Predicate<Machine> applies, Set<Traffic> traffic) {}
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Truth truth;
+    private final MemoryConnection memory;
+    private final List<Outage> outages = new ArrayList<>();
+    private final List<Runnable> waiting = new ArrayList<>();
+    private long clockSkewMs;
+
+    LogCluster(Scheduler scheduler, RandomGenerator random, Truth truth) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.truth = truth;
+        // All delay is the links', so the log itself answers at once.
+        Loop immediate = new Loop() {
+            @Override
+            public long nowMs() {
+                return wallClockMs();
+            }
+
+            @Override
+            public Timer schedule(long delayMs, Runnable task) {
+                return scheduler.after(delayMs, task);
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                task.run();
+            }
+        };
+        memory = new MemoryLog(immediate).connect();
+    }
+
+    LogLink connect(SimProcess process) {
+        return new LogLink(this, scheduler, random, process);
+    }
+
+    MemoryConnection memory() {
+        return memory;
+    }
+
+    CompletableFuture<Long> save(Topic topic, int partition, byte[] value) {
+        CompletableFuture<Long> saved = memory.append(topic, partition, value);
+        scheduler.when(saved, _ -> truth.saved(topic, partition, value, wallClockMs()), _ -> {});
+        return saved;
+    }
+
+    /** As when a broker with another clock takes over. */
+    void setClockSkewMs(long clockSkewMs) {
+        this.clockSkewMs = clockSkewMs;
+    }
+
+    private long wallClockMs() {
+        return World.EPOCH_MS + scheduler.nowMs() + clockSkewMs;
+    }
+
+    void begin(Outage outage) {
+        outages.add(outage);
+    }
+
+    void end(Outage outage) {
+        outages.remove(outage);
+        List<Runnable> held = List.copyOf(waiting);
+        waiting.clear();
+        held.forEach(Runnable::run);
+    }
+
+    /** Runs the step once no outage holds it up. */
+    void whenOpen(Machine machine, Traffic traffic, Runnable step) {
+        for (Outage outage : outages) {
+            if (outage.traffic().contains(traffic) && outage.applies().test(machine)) {
+                waiting.add(() -> whenOpen(machine, traffic, step));
+                return;
+            }
+        }
+        step.run();
+    }
+}

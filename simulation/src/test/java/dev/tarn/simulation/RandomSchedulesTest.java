@@ -1,0 +1,32 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RandomSchedulesTest {
+    @Test
+    void everyScheduleKeepsThePromises() {
+        long first = Long.getLong("simulation.seed", 1);
+        long count = Long.getLong("simulation.schedules", 2_000);
+        long simulatedMs = Schedules.check(first, count, Shape::draw, RandomSchedule::run);
+        System.out.printf(
+                "%d schedules from seed %d passed, in %d simulated seconds%n", count, first, simulatedMs / 1000);
+    }
+
+    @Test
+    void aSeedRepeatsItsRun() {
+        List<Long> hashes = hashes();
+        assertThat(hashes).doesNotHaveDuplicates().isEqualTo(hashes());
+    }
+
+    private static List<Long> hashes() {
+        return LongStream.rangeClosed(1, 20)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, Shape::draw, RandomSchedule::run, true)
+                        .hash())
+                .toList();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tarn.simulation;
+
+import dev.tarn.controller.plan.Planner;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.verify.history.Answer;
+import dev.tarn.verify.history.Keys;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Reads every key straight from a replica, and checks the answers against the log. */
+final class ReplicaProbe {
+    private final World world;
+
+    ReplicaProbe(World world) {
+        this.world = world;
+    }
+
+    /** Runs until every server is ready, and each of its replicas promises all that was saved before a time. */
+    void awaitFresh(long savedMs, long limitMs) {
+        world.scheduler.await(
+                limitMs,
+                () -> world.servers.stream()
+                        .filter(server -> !server.ready())
+                        .findFirst()
+                        .map(server -> server + " is not ready")
+                        .or(() -> staleReplica(savedMs)));
+    }
+
+    private Optional<String> staleReplica(long savedMs) {
+        for (String region : World.REGIONS) {
+            for (int partition = 0; partition < world.shape.partitions(); partition++) {
+                List<SimServer> line = world.line(region, partition);
+                if (line.size() != Planner.REPLICAS) {
+                    return Optional.of("partition " + partition + " has only " + line + " in " + region);
+                }
+                for (SimServer server : line) {
+                    if (freshAsOfMs(server, partition)
+                            .filter(asOfMs -> asOfMs > savedMs)
+                            .isEmpty()) {
+                        return Optional.of(server + " is stale or doesn't serve partition " + partition);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Empty if the replica refuses the current version. */
+    Optional<Long> freshAsOfMs(SimServer server, int partition) {
+        Truth truth = world.truth;
+        long[] keys = LongStream.range(0, Rows.KEYS)
+                .filter(key -> truth.partition(key) == partition)
+                .toArray();
+        byte[][] encoded = Arrays.stream(keys).mapToObj(Keys::bytes).toArray(byte[][]::new);
+        CompletableFuture<GetReply> answer = server.get(
+                new GetRequest(truth.dataset().getId(), truth.version(), encoded, new long[keys.length], 0, null));
+        if (answer.state() != CompletableFuture.State.SUCCESS) {
+            return Optional.empty();
+        }
+        GetReply reply = answer.resultNow();
+        long freshAsOfMs = world.scheduler.nowMs() - reply.lagMs();
+        for (int i = 0; i < keys.length; i++) {
+            if (reply.outcomes()[i] != GetReply.Outcome.FOUND && reply.outcomes()[i] != GetReply.Outcome.ABSENT) {
+                return Optional.empty();
+            }
+            Answer row = Rows.decode(keys[i], reply.values()[i]);
+            int promised = truth.positionAt(keys[i], freshAsOfMs);
+            if (truth.firstPositionShowing(truth.version(), row, promised) == Truth.NOWHERE) {
+                throw new AssertionError(server + " has " + row + ", which no position from " + promised + " on gives");
+            }
+        }
+        return Optional.of(freshAsOfMs);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tarn.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.server.ServerCore;
+import dev.tarn.server.read.ReadService;
+import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The real server on real files. */
+final class SimServer extends SimNode {
+    final SimDisk disk;
+
+    private @Nullable Life life;
+
+    private record Life(ServerCore core, ReadService reads, MeterRegistry meters) {}
+
+    SimServer(World world, NodeConfig config) {
+        super(world, config);
+        disk = new SimDisk(Path.of(config.dir()), world.random);
+    }
+
+    @Override
+    void launch(SimProcess started) {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
+        Resources resources = new Resources(
+                started, world.log.connect(started), lane, lane, started.workers(), meters, false, world.shape.sizes());
+        Catalog catalog = new Catalog();
+        NodeConfig moved = new NodeConfig(
+                config.name(),
+                config.role(),
+                config.region(),
+                config.zone(),
+                config.host(),
+                config.listen(),
+                config.port(),
+                disk.dir().toString());
+        ClusterConfig cluster = new ClusterConfig(
+                world.cluster.id(),
+                world.cluster.nodes().stream()
+                        .map(node -> node.equals(config) ? moved : node)
+                        .toList());
+        life = new Life(
+                ServerCore.start(cluster, moved, resources, catalog, () -> 0),
+                new ReadService(catalog, started, started.workers(), meters),
+                meters);
+    }
+
+    /** The next life gets the files as they are now. This one is left a copy of its own to close. */
+    @Override
+    void end(SimProcess crashed) {
+        disk.moveOn();
+        release(crashed);
+    }
+
+    /** Frees its files and mappings, which in a real crash the kernel would do. */
+    void release(SimProcess crashed) {
+        ServerCore core = life().core();
+        crashed.disconnect();
+        world.closing.add(core.close().whenComplete((_, _) -> crashed.kill()));
+    }
+
+    boolean ready() {
+        return process() != null && life().core().ready();
+    }
+
+    /** A counter of its present life. */
+    double count(String meter, String... tags) {
+        return life().meters().find("tarn.server." + meter).tags(tags).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Call call) {
+        return life().core().handle(call);
+    }
+
+    @Override
+    public CompletableFuture<GetReply> get(GetRequest request) {
+        ByteBuf encoded = Unpooled.buffer();
+        RequestCodec.write(request, encoded);
+        CompletableFuture<GetReply> reply = new CompletableFuture<>();
+        life().reads().serve(encoded, new GetService.Exchange() {
+            @Override
+            public ByteBuf allocate(int bytes) {
+                return Unpooled.buffer(bytes);
+            }
+
+            @Override
+            public void reply(ByteBuf allocated) {
+                reply.complete(ReplyCodec.read(allocated));
+            }
+
+            @Override
+            public void fail(TarnException failure) {
+                reply.completeExceptionally(failure);
+            }
+        });
+        return reply;
+    }
+
+    private Life life() {
+        return requireNonNull(life);
+    }
+}
