@@ -72,6 +72,8 @@ final class BrokerSettings {
         set("broker.heartbeat.interval.ms", 500);
         set("replica.lag.time.max.ms", 3000);
         set("replica.socket.timeout.ms", 3000);
+        // A broker keeps sending new topics and changes of the in-sync set to a silent quorum leader for this long.
+        set("controller.socket.timeout.ms", 2000);
         set("replica.fetch.backoff.ms", 100);
         set("controller.quorum.fetch.timeout.ms", 1500);
         set("controller.quorum.election.timeout.ms", 750);

@@ -34,6 +34,8 @@ public final class KafkaClients {
         Map<String, Object> settings = common(Lane.LIVE);
         settings.put(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS / 3);
         settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_TIMEOUT_MS);
+        // It is idle between pushes, and would otherwise spend its first request on a broker that has long been gone.
+        settings.put(AdminClientConfig.METADATA_MAX_AGE_CONFIG, 2_000);
         return Admin.create(settings);
     }
 
