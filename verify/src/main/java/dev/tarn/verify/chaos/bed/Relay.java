@@ -1,6 +1,7 @@
 package dev.tarn.verify.chaos.bed;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -17,7 +18,7 @@ final class Relay extends ChannelInboundHandlerAdapter {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Without bytes, it is the end of the stream, which is delayed and cut like the rest. */
-    private record Packet(@Nullable ByteBuf bytes, long dueNanos) {}
+    private record Packet(byte @Nullable [] bytes, long dueNanos) {}
 
     private final Channel source;
     private final Channel target;
@@ -35,7 +36,8 @@ final class Relay extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         count(bytes.readableBytes());
-        send(bytes);
+        send(ByteBufUtil.getBytes(bytes));
+        bytes.release();
     }
 
     @Override
@@ -52,7 +54,7 @@ final class Relay extends ChannelInboundHandlerAdapter {
         context.close();
     }
 
-    private void send(@Nullable ByteBuf bytes) {
+    private void send(byte @Nullable [] bytes) {
         underWay.add(new Packet(bytes, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(route.delayMs)));
         if (underWay.size() == 1) {
             deliver();
@@ -70,8 +72,8 @@ final class Relay extends ChannelInboundHandlerAdapter {
             if (packet.bytes() == null) {
                 target.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
             } else {
-                int size = packet.bytes().readableBytes();
-                target.writeAndFlush(packet.bytes()).addListener(written -> count(-size));
+                int size = packet.bytes().length;
+                target.writeAndFlush(Unpooled.wrappedBuffer(packet.bytes())).addListener(written -> count(-size));
             }
         }
     }
