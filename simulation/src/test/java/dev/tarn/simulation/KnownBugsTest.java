@@ -167,6 +167,16 @@ class KnownBugsTest {
     }
 
     @Test
+    void replicasThatAllLostTheEndOfACompactedStoreDontCopyThatFromEachOther() {
+        Schedules.check(1, 10, _ -> Shape.of(3, 1).withPartialUpdates(), simulation -> {
+            simulation.runFor(12_000);
+            simulation.excuse(Promise.SERVED, null);
+            simulation.excuse(Promise.FRESH, null);
+            simulation.world.servers.forEach(server -> simulation.faults.crash(server, SimDisk.Fate.TORN, 100));
+        });
+    }
+
+    @Test
     void aRegionThatFellBehindFinishesItsCopyOfCompactedPartialUpdates() {
         Schedules.check(1, 40, _ -> Shape.PLAIN.withPartialUpdates(), simulation -> {
             simulation.traffic.sessionsMayWait = true;

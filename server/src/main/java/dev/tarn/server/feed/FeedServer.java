@@ -80,7 +80,8 @@ public final class FeedServer {
     private static StreamFeed.Builder standing(HostedReplica replica, long arrivedMs) {
         StreamFeed.Builder feed = StreamFeed.newBuilder()
                 .setPosition(replica.position())
-                .setServing(replica.view().serving());
+                .setServing(replica.view().serving())
+                .setIncomplete(!replica.stream().state().complete());
         Freshness freshness = replica.view().freshness();
         return freshness.known() ? feed.setFreshMs(freshness.relativeTo(arrivedMs)) : feed;
     }

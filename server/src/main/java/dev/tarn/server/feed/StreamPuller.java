@@ -71,7 +71,7 @@ final class StreamPuller {
         }
         List<String> preferred =
                 leader().map(leader -> ahead.subList(0, ahead.indexOf(leader))).orElse(ahead);
-        choose(survey.first(preferred, this::fresh), found -> {
+        choose(survey.first(preferred, this::canLead), found -> {
             if (found.isPresent()) {
                 readPeer(found.get(), true);
             } else if (leader().isEmpty()) {
@@ -108,12 +108,12 @@ final class StreamPuller {
         }
     }
 
-    private boolean fresh(Answer peer) {
-        return host.nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
+    private boolean canLead(Answer peer) {
+        return !peer.feed().getIncomplete() && host.nowMs() - peer.freshAsOfMs() <= Timing.STALE_MS;
     }
 
     private boolean worthCopying(Answer peer) {
-        if (peer.position() <= replica.position()) {
+        if (peer.position() <= replica.position() || peer.feed().getIncomplete()) {
             return false;
         }
         if (!(source instanceof LogReader log) || log.silentMs() >= LOG_AWAY_MS) {
