@@ -38,7 +38,7 @@ class KafkaLogIT {
 
     @BeforeAll
     static void start() throws Exception {
-        cluster = new LogCluster(root, 12000, 4);
+        cluster = new LogCluster(root, 4);
         cluster.start(0, 1, 2, 3);
         cluster.awaitReady(0, 1, 2, 3);
         log = new KafkaLog(cluster.config, "east");
@@ -46,7 +46,7 @@ class KafkaLogIT {
     }
 
     @AfterAll
-    static void stop() {
+    static void stop() throws Exception {
         cluster.close();
         log.close();
         admin.close();

@@ -10,6 +10,9 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,15 +33,34 @@ final class LogCluster implements AutoCloseable {
     static final List<String> REGIONS = List.of("east", "central", "west");
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
+    private static final int FIRST_PORT = 12400;
+    private static final int LAST_PORT = 12950;
+    private static final int PORTS_PER_CLUSTER = 25;
+
     final ClusterConfig config;
+    private final ServerSocket portLock;
     private final Path root;
     private final int port;
     private final Map<Integer, Process> processes = new HashMap<>();
 
-    LogCluster(Path root, int port, int nodes) {
+    LogCluster(Path root, int nodes) throws IOException {
         this.root = root;
-        this.port = port;
+        this.portLock = lockPorts();
+        this.port = portLock.getLocalPort() + 1;
         this.config = config(root, port, nodes);
+    }
+
+    /** Holds the first port of a block, which keeps other test runs out of it even while the nodes are down. */
+    private static ServerSocket lockPorts() throws IOException {
+        for (int first = FIRST_PORT; ; first += PORTS_PER_CLUSTER) {
+            try {
+                return new ServerSocket(first, 1, InetAddress.getLoopbackAddress());
+            } catch (BindException taken) {
+                if (first >= LAST_PORT) {
+                    throw taken;
+                }
+            }
+        }
     }
 
     static ClusterConfig config(Path root, int port, int count) {
@@ -202,7 +224,8 @@ final class LogCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         kill(processes.keySet().stream().mapToInt(node -> node).toArray());
+        portLock.close();
     }
 }

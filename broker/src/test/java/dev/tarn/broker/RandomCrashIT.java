@@ -22,12 +22,11 @@ class RandomCrashIT {
         OLD_SNAPSHOT
     }
 
-    private final long seed = Long.getLong("tarn.seed", 1);
-    private final Random random = new Random(seed);
+    private final Random random = new Random(Long.getLong("tarn.seed", 1));
 
     @LongTest
     void nothingSavedIsLost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
-        try (LogCluster cluster = new LogCluster(root, 12700 + (int) (seed % 10) * 30, ALL.length)) {
+        try (LogCluster cluster = new LogCluster(root, ALL.length)) {
             cluster.start(ALL);
             cluster.awaitReady(ALL);
             try (Writer writer = new Writer(cluster.config)) {

@@ -7,7 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,8 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Crashes and bad disks under a running producer. */
 @Timeout(400)
 class RecoveryIT {
-    private static final AtomicInteger PORTS = new AtomicInteger(12100);
-
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path root;
 
@@ -29,7 +26,7 @@ class RecoveryIT {
 
     @BeforeEach
     void start() throws Exception {
-        cluster = new LogCluster(root, PORTS.getAndAdd(20), 3);
+        cluster = new LogCluster(root, 3);
         cluster.start(0, 1, 2);
         cluster.awaitReady(0, 1, 2);
         writer = new Writer(cluster.config);
@@ -37,7 +34,7 @@ class RecoveryIT {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         cluster.close();
         if (writer != null) {
             writer.close();
