@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Runs a workload on a dataset of its own: the first push, the load, and the timeline of pushes and rollbacks. */
 public final class Benchmark {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Workload workload;
     private final TarnTarget target;
@@ -33,6 +33,14 @@ public final class Benchmark {
     public record EventReport(int atSecond, String action, long version, double seconds) {}
 
     public record Report(double worstP99Ms, long wrongReads, List<WindowReport> windows, List<EventReport> events) {
+        static Report of(List<WindowReport> windows, List<EventReport> events) {
+            return new Report(
+                    windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
+                    windows.stream().mapToLong(WindowReport::wrongReads).sum(),
+                    windows,
+                    List.copyOf(events));
+        }
+
         public String summary() {
             return String.format(
                     Locale.ROOT,
@@ -87,11 +95,7 @@ public final class Benchmark {
         if (timeline.state() == State.FAILED) {
             throw TarnException.from(timeline.exceptionNow());
         }
-        return new Report(
-                windows.stream().mapToDouble(WindowReport::p99Ms).max().orElseThrow(),
-                windows.stream().mapToLong(WindowReport::wrongReads).sum(),
-                windows,
-                List.copyOf(events));
+        return Report.of(windows, events);
     }
 
     private void playTimeline(Load load) {

@@ -2,7 +2,9 @@ package dev.tarn.bench;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.bench.Workload.Step;
 import dev.tarn.local.Poll;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,12 @@ public final class Load {
 
     /** While reads are further behind than the patience, those that fall due count as failed and are not sent. */
     public Load(Workload workload, Target target, Duration patience) {
+        // The rate is the salt, so that the trials of a search don't repeat one another's requests.
+        this(workload, target, patience, Double.hashCode(workload.readsPerSecond()));
+    }
+
+    /** Loads that differ in their salt send different requests for the same data. */
+    Load(Workload workload, Target target, Duration patience, long salt) {
         this.workload = workload;
         this.target = target;
         corpus = new Corpus(workload);
@@ -49,7 +57,7 @@ public final class Load {
         windows = Stream.generate(Window::new)
                 .limit(Math.ceilDiv(workload.seconds(), WINDOW_SECONDS))
                 .toList();
-        drivers = prepareDrivers();
+        drivers = prepareDrivers(new SplittableRandom(workload.seed() + salt));
     }
 
     /**
@@ -59,7 +67,12 @@ public final class Load {
      * @param progress gets each window as it ends, without the answers still to come
      */
     public List<WindowReport> run(List<Runnable> alongside, Consumer<WindowReport> progress) {
-        startNanos = System.nanoTime() + SECONDS.toNanos(workload.warmupSeconds());
+        return runFrom(System.nanoTime() + SECONDS.toNanos(workload.warmupSeconds()), alongside, progress);
+    }
+
+    /** The same, with the warm-up ending at the given {@link System#nanoTime}. */
+    List<WindowReport> runFrom(long firstWindowNanos, List<Runnable> alongside, Consumer<WindowReport> progress) {
+        startNanos = firstWindowNanos;
         List<Thread> threads = Stream.concat(drivers.stream(), alongside.stream())
                 .map(task -> Thread.ofPlatform().daemon().name("bench-driver").start(task))
                 .toList();
@@ -90,14 +103,32 @@ public final class Load {
         return index < 0 ? warmup : windows.get((int) Math.min(index, windows.size() - 1));
     }
 
+    List<Window> windows() {
+        return windows;
+    }
+
     AnswerChecker checker() {
         return checker;
     }
 
     /** Calls the action at each due time of a Poisson process, until the run ends. */
     void atRate(double perSecond, SplittableRandom random, LongConsumer action) {
-        long endNanos = nanosAt(workload.seconds());
-        long dueNanos = nanosAt(-workload.warmupSeconds());
+        atRate(perSecond, -workload.warmupSeconds(), workload.seconds(), random, action);
+    }
+
+    private void inSteps(double firstRate, SplittableRandom random, LongConsumer action) {
+        Step current = new Step(-workload.warmupSeconds(), 1);
+        for (Step next : Iterables.concat(workload.readSteps(), List.of(new Step(workload.seconds(), 0)))) {
+            atRate(firstRate * current.times(), current.atSecond(), next.atSecond(), random, action);
+            current = next;
+        }
+    }
+
+    private void atRate(double perSecond, int fromSecond, int toSecond, SplittableRandom random, LongConsumer action) {
+        long endNanos = nanosAt(toSecond);
+        // A machine that is late for the warm-up skips what it missed.
+        long dueNanos =
+                fromSecond < 0 ? Math.clamp(System.nanoTime(), nanosAt(fromSecond), startNanos) : nanosAt(fromSecond);
         while (perSecond > 0 && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
             sleepUntil(dueNanos);
             action.accept(dueNanos);
@@ -110,9 +141,7 @@ public final class Load {
         }
     }
 
-    private List<Runnable> prepareDrivers() {
-        // The rate is mixed in, so that the trials of a search don't repeat one another's requests.
-        SplittableRandom seeds = new SplittableRandom(workload.seed() + Double.hashCode(workload.readsPerSecond()));
+    private List<Runnable> prepareDrivers(SplittableRandom seeds) {
         int readers = target.readers().size();
         int writers = (int) Math.ceil(workload.writesPerSecond() / WRITES_PER_THREAD);
         List<SplittableRandom> randoms = seeds.splits(readers + writers)
@@ -129,7 +158,7 @@ public final class Load {
     private Runnable readDriver(Target.Reader reader, double rate, SplittableRandom random) {
         KeyPicker picker = picker(rate * workload.batchKeys().mean(), random);
         AtomicLong sent = new AtomicLong();
-        return () -> atRate(rate, random, dueNanos -> {
+        return () -> inSteps(rate, random, dueNanos -> {
             if (workload.sessionReads() > 0 && sent.getAndIncrement() % workload.sessionReads() == 0) {
                 reader.startSession();
             }
@@ -160,7 +189,8 @@ public final class Load {
         reader.read(keys).whenComplete((answer, failure) -> {
             if (failure != null) {
                 window.countUnanswered(window.failedReads);
-            } else if (!checker.isRight(numbers, answer)) {
+                window.noteFailure(failure);
+            } else if (target.holdsCorpus() && !checker.isRight(numbers, answer)) {
                 window.countUnanswered(window.wrongReads);
             } else {
                 Window.recordSince(window.readMicros, dueNanos);
@@ -178,6 +208,7 @@ public final class Load {
                 .whenComplete((saved, failure) -> {
                     if (failure != null) {
                         window.failedWrites.increment();
+                        window.noteFailure(failure);
                     } else {
                         Window.recordSince(window.saveMicros, dueNanos);
                     }

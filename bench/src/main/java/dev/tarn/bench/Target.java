@@ -14,6 +14,11 @@ public interface Target {
     /** The CPU time that the store's serving processes have used; 0 if they run elsewhere. */
     long serverCpuNanos();
 
+    /** If not, its answers aren't checked. */
+    default boolean holdsCorpus() {
+        return true;
+    }
+
     interface Reader {
         CompletableFuture<Answer> read(List<byte[]> keys);
 

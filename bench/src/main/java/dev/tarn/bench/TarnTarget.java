@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 
 /** A dataset of opaque bytes, read from one region through several Java clients. */
 public final class TarnTarget implements Target, AutoCloseable {
-    private static final int PUSH_TASKS = 4;
-    private static final long TASK_BUFFER_BYTES = 32 << 20;
+    private static final int PUSH_TASKS = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
+    private static final long TASK_BUFFER_BYTES = 128 << 20;
 
     private final String name;
     private final TarnClient client;
@@ -47,6 +47,10 @@ public final class TarnTarget implements Target, AutoCloseable {
         DatasetSpec spec =
                 DatasetSpec.newBuilder().setName(name).setPartitions(partitions).build();
         await(client.admin().createDataset(spec, null));
+    }
+
+    boolean exists() {
+        return client.admin().state().containsDatasets(name);
     }
 
     /** Pushes every key with the given tag, and returns once it is served. */

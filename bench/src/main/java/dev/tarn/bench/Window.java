@@ -1,7 +1,12 @@
 package dev.tarn.bench;
 
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -20,6 +25,21 @@ final class Window {
     final LongAccumulator maxLagMs = new LongAccumulator(Math::max, 0);
     volatile long serverCpuNanos;
     volatile long clientCpuNanos;
+    private volatile String lastFailure = "";
+
+    /** A window as it travels between machines. Histograms are in HdrHistogram's compressed form. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Saved(
+            byte[] readMicros,
+            byte[] saveMicros,
+            byte[] readableMicros,
+            long keys,
+            long failedReads,
+            long wrongReads,
+            long failedWrites,
+            long maxLagMs,
+            long clientCpuNanos,
+            String lastFailure) {}
 
     private static Histogram histogram() {
         return new AtomicHistogram(WORST_MICROS, 2);
@@ -32,6 +52,58 @@ final class Window {
     void countUnanswered(LongAdder cause) {
         cause.increment();
         readMicros.recordValue(WORST_MICROS);
+    }
+
+    void noteFailure(Throwable failure) {
+        lastFailure = String.valueOf(TarnException.from(failure).getMessage());
+    }
+
+    /** Empty if no request ended in an error. */
+    String lastFailure() {
+        return lastFailure;
+    }
+
+    Saved save() {
+        return new Saved(
+                encode(readMicros),
+                encode(saveMicros),
+                encode(readableMicros),
+                keys.sum(),
+                failedReads.sum(),
+                wrongReads.sum(),
+                failedWrites.sum(),
+                maxLagMs.get(),
+                clientCpuNanos,
+                lastFailure);
+    }
+
+    synchronized void add(Saved other) {
+        readMicros.add(decode(other.readMicros()));
+        saveMicros.add(decode(other.saveMicros()));
+        readableMicros.add(decode(other.readableMicros()));
+        keys.add(other.keys());
+        failedReads.add(other.failedReads());
+        wrongReads.add(other.wrongReads());
+        failedWrites.add(other.failedWrites());
+        maxLagMs.accumulate(other.maxLagMs());
+        clientCpuNanos += other.clientCpuNanos();
+        if (!other.lastFailure().isEmpty()) {
+            lastFailure = other.lastFailure();
+        }
+    }
+
+    private static byte[] encode(Histogram histogram) {
+        ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+        int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+        return Arrays.copyOf(buffer.array(), length);
+    }
+
+    private static Histogram decode(byte[] bytes) {
+        try {
+            return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), WORST_MICROS);
+        } catch (DataFormatException | RuntimeException e) {
+            throw new TarnException(ErrorCode.INVALID, "A result holds a damaged histogram", e);
+        }
     }
 
     WindowReport report(int fromSecond, int seconds) {

@@ -9,12 +9,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +28,7 @@ import java.util.Map;
  * @param absentShare the share of the keys read that were never written
  * @param sessionReads how many batch-gets share a session; 0 is no session
  * @param readsPerSecond batch-gets, not keys
+ * @param readSteps changes to that rate during the run
  */
 public record Workload(
         long seed,
@@ -40,6 +43,7 @@ public record Workload(
         double writesPerSecond,
         int warmupSeconds,
         int seconds,
+        List<Step> readSteps,
         List<Event> events) {
 
     private static final ObjectMapper TOML = TomlMapper.builder()
@@ -55,8 +59,12 @@ public record Workload(
             writes_per_second = 0
             warmup_seconds = 10
             seconds = 30
+            read_steps = []
             events = []
             """;
+
+    /** From this second on, reads come at a multiple of their first rate. */
+    public record Step(int atSecond, double times) {}
 
     public record Event(int atSecond, Action action) {}
 
@@ -76,6 +84,12 @@ public record Workload(
         require(absentShare >= 0 && absentShare <= 1, "absent_share must be from 0 to 1");
         require(readsPerSecond >= 0 && writesPerSecond >= 0, "rates can't be negative");
         require(seconds > 0 && warmupSeconds >= 0, "seconds must be positive, and warmup_seconds not negative");
+        require(
+                Comparators.isInStrictOrder(readSteps, Comparator.comparingInt(Step::atSecond))
+                        && readSteps.stream()
+                                .allMatch(
+                                        step -> step.atSecond() >= 0 && step.atSecond() < seconds && step.times() >= 0),
+                "read_steps must be in order, within the run, and not negative");
         require(events.stream().allMatch(event -> event.atSecond() < seconds), "an event lies past the end");
     }
 

@@ -20,7 +20,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "bench",
         description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
-        subcommands = PeersCommand.class)
+        subcommands = {
+            PeersCommand.class,
+            SharedBenchCommand.Push.class,
+            SharedBenchCommand.Join.class,
+            SharedBenchCommand.Merge.class,
+            SharedBenchCommand.Echo.class
+        })
 final class BenchCommand extends Subcommand {
     @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "A file such as bench/workloads/100x1KB.toml.")
     private @Nullable Path file;

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             RegionCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
+            HistoryCommand.class,
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
             NodeCommand.Server.class,

@@ -43,6 +43,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 WRITES_PER_SECOND,
                 0,
                 1,
+                List.of(),
                 List.of());
     }
 }

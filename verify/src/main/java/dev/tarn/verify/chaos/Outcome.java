@@ -47,11 +47,7 @@ public record Outcome(
     public String text() {
         List<String> lines = new ArrayList<>();
         lines.add(scenario.name() + ": " + status() + " (seed " + seed + "; " + traffic() + ")");
-        for (Verdict verdict : verdicts) {
-            lines.add("  %-9s %s: %,d checks, %,d violations"
-                    .formatted(verdict.status(), verdict.promise().title(), verdict.checked(), verdict.violations()));
-            verdict.examples().forEach(example -> lines.add("              " + example));
-        }
+        verdicts.forEach(verdict -> lines.add(verdict.text()));
         for (Finding finding : findings) {
             lines.add("  %-9s %s: %s".formatted(finding.status(), finding.demand(), finding.measured()));
         }

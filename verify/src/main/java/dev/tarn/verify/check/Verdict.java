@@ -1,5 +1,7 @@
 package dev.tarn.verify.check;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tarn.verify.history.Promise;
 import java.util.List;
 
@@ -15,6 +17,12 @@ public record Verdict(Promise promise, Status status, long checked, long violati
         BROKEN,
         /** The history has too little in it to tell. That fails a run too. */
         UNTESTED
+    }
+
+    /** A line, and one more for each example. */
+    public String text() {
+        return "  %-9s %s: %,d checks, %,d violations".formatted(status, promise.title(), checked, violations)
+                + examples.stream().map(example -> "\n              " + example).collect(joining());
     }
 
     public boolean kept() {
