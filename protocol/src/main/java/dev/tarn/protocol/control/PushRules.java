@@ -84,8 +84,11 @@ final class PushRules {
     private static long asOfMs(Dataset.Builder dataset, BeginPush begin) {
         Version current = States.currentVersion(dataset);
         if (begin.hasNow()) {
-            // Controllers' clocks differ, and "now" is never too old.
-            return Math.max(begin.getResolvedAsOfMs(), current.getAsOfMs());
+            // Controllers' clocks differ, and "now" is never older than a version, or a push that began earlier.
+            return dataset.getPushesList().stream()
+                    .filter(States::running)
+                    .mapToLong(Push::getAsOfMs)
+                    .reduce(Math.max(begin.getResolvedAsOfMs(), current.getAsOfMs()), Math::max);
         }
         if (!begin.hasTimeMs() && !dataset.getSpec().hasRewindMs()) {
             if (dataset.getStreamed()) {
