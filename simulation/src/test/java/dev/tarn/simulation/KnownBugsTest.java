@@ -177,6 +177,23 @@ class KnownBugsTest {
     }
 
     @Test
+    void aLaterPushIsNotOvertakenBecauseItsControllersClockIsBehind() {
+        Schedules.check(1, 10, _ -> Shape.PLAIN, simulation -> {
+            List<CompletableFuture<PushResult>> later = new ArrayList<>();
+            simulation.push(
+                    "east",
+                    Pusher.Stage.SEALING,
+                    () -> later.add(simulation.pusher("west", Pusher.Kind.PLAIN).run()));
+            assertThat(simulation
+                            .world
+                            .scheduler
+                            .await(10_000, "The later push", later.getFirst())
+                            .version())
+                    .isEqualTo(2);
+        });
+    }
+
+    @Test
     void aRegionThatFellBehindFinishesItsCopyOfCompactedPartialUpdates() {
         Schedules.check(1, 40, _ -> Shape.PLAIN.withPartialUpdates(), simulation -> {
             simulation.traffic.sessionsMayWait = true;

@@ -87,7 +87,8 @@ final class RandomSchedule {
                                 Rows.DATASET, Rows.schema(world.truth.dataset().getSchemasCount()))),
                 () -> faults.drainRegion(admin(), world.pick(regions), someTime()),
                 () -> faults.drainServer(admin(), world.pick(servers), someTime()),
-                faults::appendMalformedRecord);
+                faults::appendMalformedRecord,
+                this::verify);
     }
 
     private List<Runnable> faults() {
@@ -99,11 +100,22 @@ final class RandomSchedule {
                 () -> faults.cutOffRegion(world.pick(regions), someTime()),
                 () -> faults.slowDisk(world.pick(servers), random.nextLong(20, 2_000), someTime()),
                 () -> faults.flipByte(world.pick(servers)),
-                () -> faults.skewLogClock(random.nextLong(-30_000, 30_000), someTime()),
+                this::skewLogClock,
                 this::troubleNetwork,
                 this::troubleNetwork,
                 this::troubleLog,
                 this::troubleEveryone);
+    }
+
+    /** It holds replicas at a position while faults strike. It may find damage, but never two digests that differ. */
+    private void verify() {
+        world.scheduler.when(
+                admin().verify(Rows.DATASET),
+                report -> world.scheduler.check(
+                        report.differing().stream()
+                                .noneMatch(finding -> finding.detail().contains("with digest")),
+                        report::toString),
+                _ -> {});
     }
 
     private void push() {
@@ -161,6 +173,12 @@ final class RandomSchedule {
                 ? EnumSet.allOf(LogCluster.Traffic.class)
                 : EnumSet.of(world.pick(List.of(LogCluster.Traffic.values())));
         faults.logOutage(who, machine -> machine.name().startsWith(who), traffic, someTime());
+    }
+
+    /** A time to live is promised only if it is longer than any two brokers' clocks are apart. */
+    private void skewLogClock() {
+        long widestMs = world.shape.ttlMs() == 0 ? 30_000 : world.shape.ttlMs() / 2;
+        faults.skewLogClock(random.nextLong(-widestMs, widestMs), someTime());
     }
 
     private void troubleEveryone() {
