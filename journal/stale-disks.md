@@ -13,7 +13,7 @@ for Tarn, which syncs every append and must survive a restored or deleted direct
 - A voter is known by a directory id, which an old copy of its disk still has.
 
 `RecoveryIT` shows the loss on stock Kafka: an old, cleanly stopped copy and a lagging node form a quorum and go on
-without the records that only the third has.
+without the records that only the third has: 1,911 of 7,669 in one run.
 
 ## Options
 

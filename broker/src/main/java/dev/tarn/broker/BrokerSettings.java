@@ -70,7 +70,8 @@ final class BrokerSettings {
     private void failover() {
         set("broker.session.timeout.ms", 3000);
         set("broker.heartbeat.interval.ms", 500);
-        set("replica.lag.time.max.ms", 3000);
+        // Matters only when a link fails between two live brokers. Any less, and busy followers drop out of sync.
+        set("replica.lag.time.max.ms", 5000);
         set("replica.socket.timeout.ms", 3000);
         // A broker keeps sending new topics and changes of the in-sync set to a silent quorum leader for this long.
         set("controller.socket.timeout.ms", 2000);
