@@ -54,7 +54,9 @@ final class LogReader implements StreamSource {
 
     private void heartbeat() {
         long sentMs = host.nowMs();
-        Runnable next = () -> activity.after(Math.max(0, sentMs + HEARTBEAT_MS - host.nowMs()), this::heartbeat);
+        // On the same tick for all of this server's partitions, so that they travel in one request.
+        long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
+        Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
         activity.when(
                 host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
                 offset -> {
