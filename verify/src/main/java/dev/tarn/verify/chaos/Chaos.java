@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs scenarios one after another. They share a cluster until one fails, and the next then gets a new one. */
 public final class Chaos implements AutoCloseable {
     /**
+     * What all of its runs share.
+     *
      * @param dir gets a report for each scenario, the history of each that failed, and the nodes' logs
      * @param seed decides the faults and the traffic, but not how real processes interleave
      * @param brief runs each scenario's short form

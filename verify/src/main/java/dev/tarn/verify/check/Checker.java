@@ -50,7 +50,10 @@ public final class Checker {
         }
 
         public Verdict of(Promise promise) {
-            return verdicts.get(promise.ordinal());
+            return verdicts.stream()
+                    .filter(verdict -> verdict.promise() == promise)
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 
@@ -126,7 +129,7 @@ public final class Checker {
         }
 
         private SessionTrail session(long id) {
-            return sessions.computeIfAbsent(id, unused -> new SessionTrail(findings));
+            return sessions.computeIfAbsent(id, _ -> new SessionTrail(findings));
         }
 
         private void check(FailedRead failed) {
@@ -151,7 +154,8 @@ public final class Checker {
             findings.check(
                     LAG,
                     newer == null || withinLag(read, newer.getValue()),
-                    () -> name(read) + " reported a lag of " + read.lagMs() + " ms, but lacked version=since " + newer);
+                    () -> name(read) + " reported a lag of " + read.lagMs()
+                            + " ms, but lacked a newer version (number=known since): " + newer);
             long ageMs = 0;
             for (Answer answer : read.answers()) {
                 ageMs = Math.max(ageMs, check(read, answer));

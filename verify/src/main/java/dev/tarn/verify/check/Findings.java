@@ -56,6 +56,6 @@ final class Findings {
     }
 
     private Tally tally(Promise promise) {
-        return tallies.computeIfAbsent(promise, unused -> new Tally());
+        return tallies.computeIfAbsent(promise, _ -> new Tally());
     }
 }

@@ -16,7 +16,7 @@ final class KeyChooser {
     KeyChooser(TrafficPlan plan, RandomGenerator random) {
         this.plan = plan;
         this.random = random;
-        nextNewSlot = plan.keys() / plan.recorders() + 1;
+        nextNewSlot = plan.keys() / plan.recorders() + 1L;
     }
 
     long toOverwrite() {

@@ -45,8 +45,8 @@ public final class RecordedPush {
     public static CompletableFuture<PushResult> run(TarnClient client, TrafficPlan plan, Loop loop, History history) {
         return begin(client, plan, loop, history)
                 .thenCompose(push -> push.writeUpTo(1)
-                        .thenCompose(unused -> push.seal())
-                        .thenCompose(unused -> push.job().awaitDone()));
+                        .thenCompose(_ -> push.seal())
+                        .thenCompose(_ -> push.job().awaitDone()));
     }
 
     public static CompletableFuture<RecordedPush> begin(

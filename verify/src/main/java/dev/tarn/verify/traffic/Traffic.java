@@ -49,6 +49,7 @@ public final class Traffic {
     private static final int MOVE_ONE_IN = 4;
     private static final int KEYS_PER_FINAL_READ = 200;
     private static final int RECORDER_SHIFT = 40;
+    private static final List<Change> CHANGES = List.of(Change.values());
 
     /** A session between two of its reads. */
     private record Visitor(long id, Session session, String region, List<Long> keys, int readsLeft) {}
@@ -93,8 +94,8 @@ public final class Traffic {
 
     public void start() {
         loop.execute(() -> {
-            pace(plan.readsPerSecond(), loop.nowMs(), this::read);
-            pace(plan.writesPerSecond(), loop.nowMs(), this::write);
+            pace(plan.readsPerSecond(), (double) loop.nowMs(), this::read);
+            pace(plan.writesPerSecond(), (double) loop.nowMs(), this::write);
         });
     }
 
@@ -113,7 +114,7 @@ public final class Traffic {
      * up: {@code Checker.FRESH_MS}, or until the lag that they report is shorter than the time since.
      */
     public CompletableFuture<Void> finish() {
-        return stop().thenComposeAsync(unused -> readBack(), loop).thenComposeAsync(unused -> compare(), loop);
+        return stop().thenComposeAsync(_ -> readBack(), loop).thenComposeAsync(_ -> compare(), loop);
     }
 
     /** Arrivals are Poisson, and keep their schedule however slow the answers are. */
@@ -140,7 +141,7 @@ public final class Traffic {
         noteVersions(dataset);
         boolean once = random.nextInt(4) == 0;
         long key = once ? chooser.toWriteOnce() : chooser.toOverwrite();
-        Change change = once ? Change.PUT : Change.values()[random.nextInt(Change.values().length)];
+        Change change = once ? Change.PUT : CHANGES.get(random.nextInt(CHANGES.size()));
         long id = ++lastId;
         long nowMs = loop.nowMs();
         Write sent = new Write(id, region, key, change, nowMs, nowMs, Outcome.UNKNOWN, Event.NO_OFFSET, id);
@@ -253,7 +254,7 @@ public final class Traffic {
         CompletableFuture<Void> done = completedFuture(null);
         for (List<Long> keys : Lists.partition(chooser.everWritten(), KEYS_PER_FINAL_READ)) {
             for (String region : clients.keySet()) {
-                done = done.thenComposeAsync(unused -> get(region, keys, null, true), loop);
+                done = done.thenComposeAsync(_ -> get(region, keys, null, true), loop);
             }
         }
         return done;

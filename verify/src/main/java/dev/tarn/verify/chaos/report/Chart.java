@@ -103,7 +103,7 @@ final class Chart {
     }
 
     private long[] newSeries(String name) {
-        return series.computeIfAbsent(name, unused -> new long[(int) (spanMs() / stepMs) + 1]);
+        return series.computeIfAbsent(name, _ -> new long[(int) (spanMs() / stepMs) + 1]);
     }
 
     private int step(long atMs, long[] steps) {

@@ -20,7 +20,10 @@ import java.util.stream.Stream;
 
 /** One run as a page that needs no other file. */
 public final class HtmlReport {
-    private static final String PAGE = """
+    private HtmlReport() {}
+
+    public static String of(Outcome outcome, Path logs) {
+        return """
             <!doctype html><html lang="en"><meta charset="utf-8"><title>%1$s</title>
             <style>
               body { font: 14px/1.45 system-ui, sans-serif; max-width: 1100px; margin: 2em auto; padding: 0 1em }
@@ -33,12 +36,7 @@ public final class HtmlReport {
             <h2>Must also hold</h2><table>%6$s</table>
             <h2>Timeline</h2><p>Requests are plotted at the time that they were sent. Numbers stand for the events below.</p>
             %7$s<table>%8$s</table></html>
-            """;
-
-    private HtmlReport() {}
-
-    public static String of(Outcome outcome, Path logs) {
-        return PAGE.formatted(
+            """.formatted(
                 escape(outcome.scenario().name()),
                 status(outcome.status()),
                 escape(outcome.scenario().description()),

@@ -55,7 +55,7 @@ final class Outages {
         long endMs = run.nowMs();
         run.demand().none("No write fails", figures -> {
             var meanwhile = figures.between(diedMs, endMs);
-            return meanwhile.writes().size() - meanwhile.saved().size();
+            return (long) meanwhile.writes().size() - meanwhile.saved().size();
         });
         run.recoverUnaided();
     }

@@ -2,12 +2,14 @@ package dev.tarn.verify.chaos.scenario;
 
 import static dev.tarn.local.Layout.REGIONS;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.RegionClient;
 import dev.tarn.verify.traffic.RecordedPush;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -44,7 +46,7 @@ final class Rollouts {
         rollOut(
                 run,
                 stages(run),
-                unused -> run.faults().kill(run.line(run.any(REGIONS), 0).subList(0, 1)));
+                _ -> run.faults().kill(run.line(run.any(REGIONS), 0).subList(0, 1)));
     }
 
     /** Any region's controller may be the one that activates, so all three die. */
@@ -95,9 +97,9 @@ final class Rollouts {
     }
 
     private static void advance(Run run, RecordedPush push, String region, Stage from, Stage to) {
-        for (int next = from.ordinal() + 1; next <= to.ordinal(); next++) {
-            switch (Stage.values()[next]) {
-                case BEGUN -> throw new IllegalStateException();
+        for (Stage next : Iterables.skip(EnumSet.range(from, to), 1)) {
+            switch (next) {
+                case BEGUN -> {}
                 case HALF_WRITTEN -> write(run, push, 0.5);
                 case WRITTEN -> write(run, push, 1);
                 case SEALED -> run.await("Sealing", push.seal());
