@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tarn.log.KafkaLog;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,6 +116,15 @@ class KafkaLogIT {
         }
         assertThat(admin.offsetsAt(topic, 2, 0).get()).containsExactly(4L, 0L);
         assertThat(admin.offsetsAt(topic, 2, Long.MAX_VALUE).get()).containsExactly(10L, 0L);
+    }
+
+    @Test
+    void aLeaderOfAnOlderEpochProvesNoLoss() throws Exception {
+        Topic topic = create(Topic.stream(55), 1);
+        log.append(topic, 0, new byte[1]).get();
+        try (Log.Cursor ahead = log.open(topic, 0, 100, 50)) {
+            assertThatThrownBy(() -> ahead.next().get(4, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        }
     }
 
     @Test

@@ -22,6 +22,8 @@ final class KafkaCursor implements Log.Cursor {
     long position;
     int lastEpoch;
     long restUntilNanos = System.nanoTime();
+    /** The leader must confirm the position before more is read. */
+    boolean unconfirmed;
 
     private List<LogRecord> buffer = new ArrayList<>();
     private long bufferedBytes;

@@ -107,11 +107,16 @@ final class Reader implements AutoCloseable {
         consumer.assign(assigned.keySet());
         assigned.forEach((partition, cursor) -> {
             if (before.get(partition) != cursor) {
-                // With an epoch, the consumer first asks the leader whether the log still reaches that far.
-                Optional<Integer> epoch = Optional.of(cursor.lastEpoch).filter(known -> known != LogRecord.NO_EPOCH);
-                consumer.seek(partition, new OffsetAndMetadata(cursor.position, epoch, ""));
+                seek(consumer, cursor);
             }
         });
+    }
+
+    /** With an epoch, the consumer first asks the leader whether the log still reaches that far. */
+    private static void seek(Consumer<byte[], byte[]> consumer, KafkaCursor cursor) {
+        Optional<Integer> epoch = Optional.of(cursor.lastEpoch).filter(known -> known != LogRecord.NO_EPOCH);
+        consumer.seek(cursor.partition, new OffsetAndMetadata(cursor.position, epoch, ""));
+        cursor.unconfirmed = false;
     }
 
     private void poll(Consumer<byte[], byte[]> consumer) {
@@ -131,13 +136,24 @@ final class Reader implements AutoCloseable {
             awaitDemand(POLL);
             return;
         }
+        wanted.stream()
+                .map(this::cursor)
+                .filter(cursor -> cursor.unconfirmed)
+                .forEach(cursor -> seek(consumer, cursor));
         consumer.pause(unwanted);
         consumer.resume(wanted);
         try {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(unwanted.isEmpty() ? POLL : POLL_WHILE_PAUSED);
             records.partitions().forEach(partition -> deliver(cursor(partition), records.records(partition)));
         } catch (LogTruncationException truncation) {
-            truncation.partitions().forEach(partition -> failAsTruncated(cursor(partition)));
+            for (TopicPartition partition : truncation.partitions()) {
+                if (truncation.divergentOffsets().containsKey(partition)) {
+                    failAsTruncated(cursor(partition));
+                } else {
+                    // The leader has never heard of the cursor's epoch, so it has been deposed.
+                    confirmLater(consumer, cursor(partition));
+                }
+            }
         } catch (OffsetOutOfRangeException outside) {
             outside.partitions().forEach(partition -> explainOutOfRange(consumer, cursor(partition)));
         }
@@ -163,6 +179,15 @@ final class Reader implements AutoCloseable {
         cursor.deliver(records);
     }
 
+    private void confirmLater(Consumer<byte[], byte[]> consumer, KafkaCursor cursor) {
+        warnOnce("Waiting for " + cursor.partition + " to reach offset " + cursor.position
+                + ", which has been read before. If this lasts, the log has lost records");
+        cursor.restUntilNanos = System.nanoTime() + RETRY.toNanos();
+        cursor.unconfirmed = true;
+        // Without an epoch, or the consumer would go on asking while the cursor rests.
+        consumer.seek(cursor.partition, cursor.position);
+    }
+
     private void explainOutOfRange(Consumer<byte[], byte[]> consumer, KafkaCursor cursor) {
         cursor.restUntilNanos = System.nanoTime() + RETRY.toNanos();
         long start;
@@ -174,11 +199,9 @@ final class Reader implements AutoCloseable {
         if (cursor.position < start) {
             cursor.fail(new TarnException(
                     ErrorCode.NOT_FOUND, "Offset " + cursor.position + " has been trimmed from " + cursor.partition));
-        } else if (cursor.lastEpoch != LogRecord.NO_EPOCH) {
-            failAsTruncated(cursor);
         } else {
-            // Without an epoch, this may be a deposed leader that has not heard of the latest records.
-            warnOnce("Waiting for " + cursor.partition + " to reach offset " + cursor.position);
+            // This may be a deposed leader, or a copy, that has not heard of the latest records.
+            confirmLater(consumer, cursor);
         }
     }
 
