@@ -28,7 +28,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -260,8 +259,10 @@ public final class Run implements AutoCloseable {
 
     public void mark(String text) {
         timeline.add(new Mark(nowMs(), text));
-        LocalTime wall = LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.MILLIS);
-        progress.accept("%-12s %s %6.1f s  %s".formatted(wall, scenario.name(), (nowMs() - startMs) / 1000.0, text));
+        // The time of day leads to the nodes' logs.
+        LocalTime wall = LocalTime.now(ZoneId.systemDefault());
+        progress.accept("%1$tT.%1$tL %2$s %3$6.1f s  %4$s"
+                .formatted(wall, scenario.name(), (nowMs() - startMs) / 1000.0, text));
     }
 
     public void sleep(long ms) {

@@ -78,9 +78,7 @@ final class Writes {
         Write overtaken = earlier.savedFrom(write.offset() + 1);
         findings.check(
                 SAVED,
-                overtaken == null
-                        || (overtaken.endMs() >= write.startMs()
-                                && !overtaken.region().equals(write.region())),
+                overtaken == null || (overtaken.endMs() >= write.startMs() && overtaken.client() != write.client()),
                 () -> write + " was saved ahead of the earlier " + overtaken);
     }
 

@@ -15,12 +15,14 @@ public sealed interface Event {
      * A write is recorded as UNKNOWN when it is sent, and again under the same id when its outcome is in.
      *
      * @param id positive, and unique among all recorders. It is the stamp that the write leaves.
+     * @param client tells the recorder's clients apart. Only one client's writes are saved in the order of its calls.
      * @param offset in the partition's stream, if it was saved
      * @param session a session that it was made in
      */
     record Write(
             long id,
             String region,
+            long client,
             long key,
             Change change,
             long startMs,
@@ -30,7 +32,7 @@ public sealed interface Event {
             long session)
             implements Event {
         public Write ended(long atMs, Outcome result, long savedOffset) {
-            return new Write(id, region, key, change, startMs, atMs, result, savedOffset, session);
+            return new Write(id, region, client, key, change, startMs, atMs, result, savedOffset, session);
         }
     }
 

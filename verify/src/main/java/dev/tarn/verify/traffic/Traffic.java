@@ -22,6 +22,7 @@ import dev.tarn.verify.history.History;
 import dev.tarn.verify.history.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class Traffic {
     private final History history;
     private final KeyChooser chooser;
     private final NavigableMap<String, TarnClient> clients = new TreeMap<>();
+    private final Map<String, Long> clientIds = new HashMap<>();
     private final Queue<Visitor> visitors = new ArrayDeque<>();
     private final Set<Event.VersionSeen> versionsSeen = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -84,7 +86,10 @@ public final class Traffic {
 
     /** Sends a share of the traffic through the region's client from now on. */
     public void join(String region, TarnClient client) {
-        loop.execute(() -> clients.put(region, client));
+        loop.execute(() -> {
+            clients.put(region, client);
+            clientIds.put(region, ++lastId);
+        });
     }
 
     /** Sends nothing more from the region. Its sessions move to others. */
@@ -144,7 +149,17 @@ public final class Traffic {
         Change change = once ? Change.PUT : CHANGES.get(random.nextInt(CHANGES.size()));
         long id = ++lastId;
         long nowMs = loop.nowMs();
-        Write sent = new Write(id, region, key, change, nowMs, nowMs, Outcome.UNKNOWN, Event.NO_OFFSET, id);
+        Write sent = new Write(
+                id,
+                region,
+                requireNonNull(clientIds.get(region)),
+                key,
+                change,
+                nowMs,
+                nowMs,
+                Outcome.UNKNOWN,
+                Event.NO_OFFSET,
+                id);
         history.add(sent);
         // A new session has seen this write alone, and so tells its offset.
         Session session = new Session();

@@ -34,7 +34,7 @@ final class Story {
     }
 
     long write(long key, Change change, Outcome outcome, long offset) {
-        history.add(new Event.Write(++lastId, region, key, change, nowMs + 1, tick(), outcome, offset, session));
+        history.add(new Event.Write(++lastId, region, 1, key, change, nowMs + 1, tick(), outcome, offset, session));
         return lastId;
     }
 

@@ -27,6 +27,8 @@ final class Disks {
     /** The node must be paused or down. */
     static void backUp(LocalNode node) {
         delete(backup(node));
+        // A controller keeps no files.
+        Tools.run("mkdir", "-p", dir(node).toString());
         Tools.run("cp", "-a", dir(node).toString(), backup(node).toString());
     }
 
