@@ -66,7 +66,7 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
         // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. That is common
         // in a push, while the stream's cursors mostly idle.
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, lane == Lane.LIVE ? 300 : 100);
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, lane.batchBytes);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
