@@ -114,6 +114,7 @@ final class Traffic {
         Event.Write sent = new Event.Write(
                 ++writes,
                 client.region(),
+                clients.indexOf(client),
                 key,
                 someChange(),
                 scheduler.nowMs(),
