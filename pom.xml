@@ -30,6 +30,7 @@
     <module>store</module>
     <module>server</module>
     <module>controller</module>
+    <module>status</module>
     <module>gateway</module>
     <module>local</module>
     <module>testing</module>

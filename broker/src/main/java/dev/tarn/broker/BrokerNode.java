@@ -10,6 +10,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -160,6 +161,11 @@ public final class BrokerNode implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> answer(Call call) {
+        if (call.hasDescribeNode()) {
+            return CompletableFuture.completedFuture(Reply.newBuilder()
+                    .setNodeReport(NodeReport.newBuilder().setReady(ready))
+                    .build());
+        }
         if (!call.hasCompareDisks()) {
             return CompletableFuture.failedFuture(new TarnException(ErrorCode.INVALID, "This is a log node"));
         }

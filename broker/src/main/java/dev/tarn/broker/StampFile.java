@@ -5,8 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.DiskStamp;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.Formats;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,11 +33,7 @@ final class StampFile {
         if (end < Integer.BYTES || content.getInt(end) != checksum(bytes, end)) {
             return Optional.empty();
         }
-        int format = content.getInt();
-        if (format != FORMAT) {
-            throw new TarnException(
-                    ErrorCode.CORRUPT, path + " is in format " + format + ", which needs a newer release");
-        }
+        Formats.refuseNewer(path.toString(), content.getInt(), FORMAT);
         return Optional.of(DiskStamp.parseFrom(content.limit(end)));
     }
 

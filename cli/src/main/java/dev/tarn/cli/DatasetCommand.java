@@ -13,6 +13,7 @@ import dev.tarn.proto.Quota;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ final class DatasetCommand {
             try (TarnClient client = connect()) {
                 Dataset dataset = await(client.admin().createDataset(spec, schemaText));
                 print(
-                        DatasetReport.summary(dataset),
+                        DatasetRows.summary(dataset),
                         "Created " + name + " with " + dataset.getSpec().getPartitions() + " partitions.");
             }
         }

@@ -13,6 +13,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,12 +64,12 @@ final class ExportCommand extends Subcommand {
     private Push find(Dataset dataset, String wanted) {
         String id = dataset.getVersionsList().stream()
                 .filter(version -> Long.toString(version.getNumber()).equals(wanted))
-                .map(version -> DatasetReport.pushId(version.getPushId()))
+                .map(version -> DatasetRows.pushId(version.getPushId()))
                 .findFirst()
                 .orElse(wanted);
         return States.neededPushes(dataset).stream()
                 .filter(push ->
-                        push.hasManifest() && DatasetReport.pushId(push.getId()).equals(id))
+                        push.hasManifest() && DatasetRows.pushId(push.getId()).equals(id))
                 .findFirst()
                 .orElseThrow(() -> new TarnException(
                         ErrorCode.NOT_FOUND, name + " has no batch " + wanted + ". See: tarn versions " + name));

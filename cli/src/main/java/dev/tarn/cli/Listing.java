@@ -3,6 +3,7 @@ package dev.tarn.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
 
 /** A named list of JSON objects, which also prints as a table of some of their fields. */
 final class Listing {
+    private static final int ITEMS_IN_A_CELL = 5;
+
     private final String name;
     private final List<String> columns;
     private final ArrayNode rows = Output.object().arrayNode();
@@ -22,6 +25,11 @@ final class Listing {
 
     void add(ObjectNode row) {
         rows.add(row);
+    }
+
+    Listing addAll(Iterable<? extends JsonNode> more) {
+        more.forEach(rows::add);
+        return this;
     }
 
     boolean isEmpty() {
@@ -71,9 +79,14 @@ final class Listing {
         if (value.isBoolean()) {
             return value.asBoolean() ? "yes" : "no";
         }
-        String text = value.isArray()
-                ? value.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
-                : value.asText("");
-        return text.isEmpty() ? "-" : text;
+        String text = value.isArray() ? join(value) : value.asText("");
+        // A user's text must not reach the terminal as an escape sequence.
+        return text.isEmpty() ? "-" : CharMatcher.javaIsoControl().replaceFrom(text, '?');
+    }
+
+    private static String join(JsonNode items) {
+        String shown =
+                items.valueStream().limit(ITEMS_IN_A_CELL).map(JsonNode::asText).collect(Collectors.joining(","));
+        return items.size() > ITEMS_IN_A_CELL ? shown + " and " + (items.size() - ITEMS_IN_A_CELL) + " more" : shown;
     }
 }

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -19,6 +20,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
@@ -39,6 +41,11 @@ final class MonitoringServer implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
+        if (node.role() == Role.LOG || node.role() == Role.SERVER) {
+            File dir = new File(node.dir());
+            Gauge.builder("tarn.disk.free.bytes", dir::getUsableSpace).register(registry);
+            Gauge.builder("tarn.disk.size.bytes", dir::getTotalSpace).register(registry);
+        }
         Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
         // A thread each, so that a stalled caller doesn't make the node look dead.
         http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());

@@ -10,6 +10,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
+import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -88,7 +89,7 @@ final class PushCommand extends Subcommand {
     }
 
     private void report(PushResult result) {
-        String id = DatasetReport.pushId(result.pushId());
+        String id = DatasetRows.pushId(result.pushId());
         String keys = "%,d %s".formatted(result.keys(), result.keys() == 1 ? "key" : "keys");
         ObjectNode document = Output.object()
                 .put("version", result.held() ? null : result.version())

@@ -8,6 +8,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.status.DatasetRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,7 +30,7 @@ abstract class RunningPushCommand extends AdminCommand {
         List<Long> ids = await(admin.describe(name)).getPushesList().stream()
                 .filter(push -> States.running(push) && eligible.test(push))
                 .map(Push::getId)
-                .filter(push -> id == null || DatasetReport.pushId(push).equals(id))
+                .filter(push -> id == null || DatasetRows.pushId(push).equals(id))
                 .toList();
         if (ids.isEmpty()) {
             throw new TarnException(
@@ -39,7 +40,7 @@ abstract class RunningPushCommand extends AdminCommand {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     name + " has several " + kind + " pushes. Choose with --push among "
-                            + ids.stream().map(DatasetReport::pushId).toList());
+                            + ids.stream().map(DatasetRows::pushId).toList());
         }
         return ids.getFirst();
     }
@@ -76,7 +77,7 @@ abstract class RunningPushCommand extends AdminCommand {
         void run(Admin admin) {
             long pushId = choosePush(admin, "held or running", push -> true);
             await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
-            String push = DatasetReport.pushId(pushId);
+            String push = DatasetRows.pushId(pushId);
             print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
         }
     }

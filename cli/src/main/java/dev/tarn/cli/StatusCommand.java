@@ -2,32 +2,37 @@ package dev.tarn.cli;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tarn.client.Admin;
 import dev.tarn.client.DatasetStatus;
-import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.Region;
-import dev.tarn.proto.Server;
-import dev.tarn.protocol.control.States;
+import dev.tarn.client.TarnClient;
+import dev.tarn.status.Overview;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "status", description = "Show regions and datasets, or one dataset's leaders and replicas.")
-final class StatusCommand extends AdminCommand {
+@Command(
+        name = "status",
+        description = "Show regions, nodes, datasets, pushes and rebuilds, or one dataset's leaders and replicas.")
+final class StatusCommand extends Subcommand {
+    private static final int LISTED_NODES = 20;
+
     @Parameters(paramLabel = "NAME", arity = "0..1", description = "The dataset.")
     @Nullable
     String name;
 
     @Override
-    void run(Admin admin) {
-        if (name == null) {
-            showOverview(admin.state());
-        } else {
-            showDataset(name, await(admin.status(name)));
+    void run() {
+        try (TarnClient client = connect()) {
+            if (name == null) {
+                showOverview(await(Overview.gather(client)).toJson());
+            } else {
+                showDataset(name, await(client.admin().status(name)));
+            }
         }
     }
 
@@ -48,37 +53,38 @@ final class StatusCommand extends AdminCommand {
                 dataset + " is at version " + status.version() + ".\n\n" + replicas);
     }
 
-    private void showOverview(ClusterState state) {
-        Listing regions = new Listing("regions", "name", "state", "controller", "servers", "down", "drained");
-        cluster().regions().forEach(region -> regions.add(describe(state, region)));
-        Listing datasets = DatasetReport.listing(state);
-        print(regions.document().setAll(datasets.document()), regions + "\n\n" + datasets);
+    private void showOverview(JsonNode overview) {
+        JsonNode regions = overview.path("regions");
+        Stream<Listing> always = Stream.of(
+                new Listing("regions", "name", "state", "controller", "servers", "down", "drained").addAll(regions),
+                new Listing(
+                                "load",
+                                "name",
+                                "keys_per_second",
+                                "read_p99_micros",
+                                "lag_ms",
+                                "unserved_partitions",
+                                "rebuilds")
+                        .addAll(regions),
+                DatasetReport.listing(overview.path("datasets")));
+        Stream<Listing> ifAny = Stream.of(
+                new Listing("pushes", "dataset", "push", "stage", "region", "bytes", "ready_replicas", "replicas")
+                        .addAll(overview.path("pushes")),
+                new Listing("rebuilds", "server", "dataset", "partition", "bytes", "expected_bytes")
+                        .addAll(overview.path("rebuilds")),
+                new Listing("nodes", "name", "role", "state").addAll(troubledNodes(regions)));
+        print(
+                overview,
+                Stream.concat(always, ifAny.filter(listing -> !listing.isEmpty()))
+                        .map(Listing::toString)
+                        .collect(Collectors.joining("\n\n")));
     }
 
-    private static ObjectNode describe(ClusterState state, String name) {
-        Region region = state.getRegionsOrDefault(name, Region.getDefaultInstance());
-        List<Server> servers = States.servers(state, name);
-        ObjectNode row = Output.object()
-                .put("name", name)
-                .put("state", condition(state, name))
-                .put("controller", region.getController())
-                .put("servers", servers.size());
-        names(servers, server -> !server.getUp()).forEach(row.putArray("down")::add);
-        names(servers, Server::getDrained).forEach(row.putArray("drained")::add);
-        return row;
-    }
-
-    private static String condition(ClusterState state, String region) {
-        if (!States.alive(state, region)) {
-            return "unreachable";
-        }
-        if (state.getRegionsOrThrow(region).getDrained()) {
-            return "drained";
-        }
-        return States.healthy(state, region) ? "healthy" : "impaired";
-    }
-
-    private static List<String> names(List<Server> servers, Predicate<Server> filter) {
-        return servers.stream().filter(filter).map(Server::getName).toList();
+    private static List<JsonNode> troubledNodes(JsonNode regions) {
+        return regions.valueStream()
+                .flatMap(region -> region.path("nodes").valueStream())
+                .filter(node -> node.path("troubled").asBoolean())
+                .limit(LISTED_NODES)
+                .toList();
     }
 }

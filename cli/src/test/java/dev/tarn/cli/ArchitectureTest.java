@@ -54,7 +54,8 @@ class ArchitectureTest {
             client     | protocol net log records
             push       | protocol log records client
             input      | protocol records client push
-            gateway    | protocol net records client
+            status     | protocol client
+            gateway    | protocol net records client status
             local      | protocol client
             """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

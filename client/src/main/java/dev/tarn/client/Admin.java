@@ -2,18 +2,23 @@ package dev.tarn.client;
 
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Quota;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
@@ -186,6 +191,14 @@ public final class Admin {
     /** Compares all live replicas in all regions at one position per partition. Writes may go on meanwhile. */
     public CompletableFuture<VerifyReport> verify(String dataset) {
         return describe(dataset).thenCompose(found -> new Verifier(transport, state(), found).run());
+    }
+
+    /** Asks a controller or a log node how it stands. */
+    public CompletableFuture<NodeReport> describeNode(NodeConfig node, Duration timeout) {
+        String address = node.role() == Role.LOG ? node.host() + ":" + node.guardPort() : node.address();
+        return transport
+                .call(address, Call.newBuilder().setDescribeNode(NOTHING).build(), timeout.toMillis())
+                .thenApply(Reply::getNodeReport);
     }
 
     private CompletableFuture<Dataset> change(String dataset, Command.Builder action) {

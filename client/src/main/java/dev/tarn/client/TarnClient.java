@@ -26,6 +26,7 @@ public final class TarnClient implements AutoCloseable {
     private static final long WARM_UP_MS = 200;
 
     private final Lifetime lifetime = new Lifetime();
+    private final ClusterConfig cluster;
     private final Loop loop;
     private final Log log;
     private final Runnable closeParts;
@@ -43,6 +44,7 @@ public final class TarnClient implements AutoCloseable {
             Log log,
             RandomGenerator random,
             Runnable closeParts) {
+        this.cluster = cluster;
         this.loop = loop;
         this.log = log;
         this.closeParts = closeParts;
@@ -146,6 +148,10 @@ public final class TarnClient implements AutoCloseable {
     /** A dataset of Avro records. The handle is cheap, and follows the name if the dataset is replaced. */
     public RecordDataset records(String dataset) {
         return new RecordDataset(dataset, reader, writer);
+    }
+
+    public ClusterConfig cluster() {
+        return cluster;
     }
 
     public Admin admin() {

@@ -166,8 +166,8 @@ final class ControlLog {
 
     private @Nullable Void failed(Throwable failure) {
         TarnException cause = TarnException.from(failure);
-        if (cause.code() == ErrorCode.CORRUPT) {
-            LOG.error("This controller has stopped, because it can't trust the control log: {}", cause.getMessage());
+        if (cause.code() == ErrorCode.CORRUPT || cause.code() == ErrorCode.NEWER_FORMAT) {
+            LOG.error("This controller has stopped, because it can't follow the control log: {}", cause.getMessage());
             stop();
         } else if (!stopped) {
             if (!warned && cause.code() != ErrorCode.NOT_FOUND) {

@@ -8,10 +8,10 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
-import dev.tarn.proto.Placement;
 import dev.tarn.proto.Region;
-import dev.tarn.proto.RegionPlacement;
+import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
@@ -24,7 +24,6 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.Loop;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.List;
@@ -58,7 +57,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private @Nullable RegionManager manager;
     private long lastTickMs;
     private boolean claiming;
-    private volatile long serversUp;
+    private volatile RegionReport report = RegionReport.getDefaultInstance();
     private volatile boolean active;
     private volatile boolean closed;
 
@@ -82,7 +81,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     public static Controller start(
             ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
         Controller controller = new Controller(cluster, node, environment, budget);
-        controller.registerMeters();
+        new ControllerMeters(controller, node.region(), environment.meters()).register();
         controller.log.feed().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
         controller.loop.execute(controller.log::open);
         controller.loop.execute(controller::tick);
@@ -104,6 +103,9 @@ public final class Controller implements CallHandler, AutoCloseable {
 
     @Override
     public CompletableFuture<Reply> handle(Call call) {
+        if (call.hasDescribeNode()) {
+            return CompletableFuture.completedFuture(describe());
+        }
         if (closed || !log.following()) {
             return refuse(ErrorCode.UNAVAILABLE, "Controller " + node.name() + " is waiting for the control log");
         }
@@ -172,7 +174,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             manager = null;
         }
         active = manager != null;
-        serversUp = manager == null ? 0 : manager.serversUp();
+        report = manager == null ? RegionReport.getDefaultInstance() : manager.report();
         if (manager != null) {
             manager.tick();
         } else if (log.following() && !claiming) {
@@ -216,22 +218,16 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .toList();
     }
 
-    private void registerMeters() {
-        Gauge.builder("tarn.controller.active", () -> active ? 1 : 0).register(meters);
-        Gauge.builder("tarn.controller.servers.up", () -> serversUp).register(meters);
-        Gauge.builder(
-                        "tarn.controller.regions.healthy",
-                        () -> States.healthyRegions(state()).size())
-                .register(meters);
-        Gauge.builder("tarn.controller.offset", () -> state().getNextOffset()).register(meters);
-        Gauge.builder("tarn.controller.rebuilds", this::rebuilds).register(meters);
+    private Reply describe() {
+        NodeReport.Builder described = NodeReport.newBuilder().setReady(ready());
+        if (active) {
+            described.setRegion(report);
+        }
+        return Reply.newBuilder().setNodeReport(described).build();
     }
 
-    private int rebuilds() {
-        return state().getDatasetsMap().values().stream()
-                .map(dataset -> dataset.getPlacementsOrDefault(node.region(), RegionPlacement.getDefaultInstance()))
-                .flatMap(placed -> placed.getPartitionsList().stream())
-                .mapToInt(Placement::getJoiningCount)
-                .sum();
+    /** Empty on a standby. */
+    RegionReport report() {
+        return report;
     }
 }

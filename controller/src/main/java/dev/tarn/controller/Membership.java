@@ -213,7 +213,7 @@ final class Membership implements Readiness {
         return replica(server, datasetId, partition).getReadyPushesList().contains(pushId);
     }
 
-    private ReplicaReport replica(String server, long datasetId, int partition) {
+    ReplicaReport replica(String server, long datasetId, int partition) {
         return replicas.getOrDefault(server, Map.of())
                 .getOrDefault(new ReplicaId(datasetId, partition), ReplicaReport.getDefaultInstance());
     }

@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import dev.tarn.controller.plan.Host;
 import dev.tarn.controller.plan.Planner;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.LogAdmin;
@@ -11,6 +10,7 @@ import dev.tarn.proto.Place;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpdateServers;
@@ -46,6 +46,7 @@ final class RegionManager {
     private final Progress progress;
     private final Pushes pushes;
     private final Janitor janitor;
+    private final Census census;
     private final long startedMs;
 
     private RegionProgress assessed;
@@ -72,6 +73,7 @@ final class RegionManager {
         progress = new Progress(term.region(), membership);
         pushes = new Pushes(term, log);
         janitor = new Janitor(term, loop, log, admin);
+        census = new Census(term.region(), membership);
         assessed = recorded().getProgress();
         stateChanged();
     }
@@ -80,8 +82,8 @@ final class RegionManager {
         return term.current();
     }
 
-    long serversUp() {
-        return membership.count(Host.Status.UP);
+    RegionReport report() {
+        return census.latest();
     }
 
     void assumeNothing() {
@@ -130,6 +132,7 @@ final class RegionManager {
             reviewSoon();
         }
         janitor.tick();
+        census.tick(log.state(), nowMs);
     }
 
     private void heartbeat() {

@@ -10,13 +10,18 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.status.OverviewCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client) implements Datasets {
+record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Datasets {
+    ClusterDatasets(TarnClient client) {
+        this(client, new OverviewCache(client));
+    }
+
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
@@ -39,6 +44,11 @@ record ClusterDatasets(TarnClient client) implements Datasets {
         return client.raw(dataset)
                 .writeAsync(current -> writes.apply(DatasetCodec.of(current)), session)
                 .thenAccept(WriteResult::requireSaved);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> overview() {
+        return overviews.json();
     }
 
     @Override

@@ -21,4 +21,7 @@ interface Datasets {
 
     /** The id of the dataset that is known to have this name now, or 0. */
     long id(String dataset);
+
+    /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
+    CompletableFuture<byte[]> overview();
 }

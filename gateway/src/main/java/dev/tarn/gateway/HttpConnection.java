@@ -25,20 +25,17 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests are carried out one after another. */
 final class HttpConnection extends Connection<HttpConnection.Request> {
-    private static final String OPENAPI_PATH = "/v1/openapi.json";
-    private static final byte[] OPENAPI = resource("openapi.json");
+    private static final String STATUS_PATH = "/v1/status";
     private static final Pattern CALL_PATH = Pattern.compile("/v1/datasets/([^/]+)/(get|score|write)");
     private static final int LARGE_BODY_BYTES = 128 << 10;
 
@@ -61,7 +58,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
                 .addLast(new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(64 << 10)), new Assembler());
     }
 
-    /** Decides who may call, and returns what they may reach. Every request passes through here. */
+    /** Decides who may call, and returns what they may reach. Every request but those for static files passes through here. */
     private Datasets admit(HttpRequest head) {
         guard.check(head);
         return datasets;
@@ -98,18 +95,25 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
 
     private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
         call = "other";
-        Datasets allowed = admit(head);
         String path = path(head);
-        if (path.equals(OPENAPI_PATH)) {
-            return completedFuture(
-                    head.method().equals(HttpMethod.GET)
-                            ? HttpReply.ok(Unpooled.wrappedBuffer(OPENAPI))
-                            : HttpReply.wrongMethod("GET"));
+        StaticFile file = StaticFile.at(path);
+        if (file != null) {
+            guard.check(head);
+            return onlyGet(head, () -> completedFuture(file.reply()));
+        }
+        Datasets allowed = admit(head);
+        if (path.equals(STATUS_PATH)) {
+            call = "status";
+            return onlyGet(
+                    head,
+                    () -> allowed.overview()
+                            .thenApplyAsync(json -> HttpReply.ok(Unpooled.wrappedBuffer(json)), channel.eventLoop()));
         }
         Matcher match = CALL_PATH.matcher(path);
         if (!match.matches()) {
             throw new TarnException(
-                    ErrorCode.NOT_FOUND, "There is nothing at " + Inputs.quote(path) + "; see " + OPENAPI_PATH);
+                    ErrorCode.NOT_FOUND,
+                    "There is nothing at " + Inputs.quote(path) + "; see " + StaticFile.OPENAPI_PATH);
         }
         if (!head.method().equals(HttpMethod.POST)) {
             return completedFuture(HttpReply.wrongMethod("POST"));
@@ -120,6 +124,11 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         return completedFuture(body)
                 .thenComposeAsync(text -> invoke(calls, Json.parse(text)), parser)
                 .thenApplyAsync(this::render, channel.eventLoop());
+    }
+
+    private static CompletableFuture<HttpReply> onlyGet(
+            HttpRequest head, Supplier<CompletableFuture<HttpReply>> reply) {
+        return head.method().equals(HttpMethod.GET) ? reply.get() : completedFuture(HttpReply.wrongMethod("GET"));
     }
 
     private CompletableFuture<? extends Json.Content> invoke(HttpCalls calls, JsonNode body) {
@@ -157,14 +166,6 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
             return new QueryStringDecoder(head.uri()).path();
         } catch (IllegalArgumentException e) {
             throw Inputs.invalid("The path " + Inputs.quote(head.uri()) + " is not well formed");
-        }
-    }
-
-    private static byte[] resource(String name) {
-        try (InputStream in = Objects.requireNonNull(HttpConnection.class.getResourceAsStream(name))) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -10,11 +10,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
- * An answer with a JSON body.
+ * An answer, by default in JSON.
  *
  * @param extraHeaders whole lines
  */
-record HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
+record HttpReply(HttpResponseStatus status, String type, String extraHeaders, ByteBuf body) {
+    HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
+        this(status, "application/json", extraHeaders, body);
+    }
+
     static HttpReply ok(ByteBuf body) {
         return new HttpReply(HttpResponseStatus.OK, "", body);
     }
@@ -36,7 +40,7 @@ record HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
 
     ByteBuf encode(boolean keepAlive, boolean withBody) {
         String head = "HTTP/1.1 " + status + "\r\n"
-                + "content-type: application/json\r\n"
+                + "content-type: " + type + "\r\n"
                 + "x-content-type-options: nosniff\r\n"
                 + "content-length: " + body.readableBytes() + "\r\n"
                 + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
@@ -57,7 +61,7 @@ record HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
             case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
             case UNAVAILABLE, SESSION_AHEAD -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
-            case CORRUPT, INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+            case CORRUPT, NEWER_FORMAT, INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         };
     }
 

@@ -38,6 +38,11 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
+    public CompletableFuture<byte[]> overview() {
+        return datasets.overview();
+    }
+
+    @Override
     public long id(String dataset) {
         return datasets.id(dataset);
     }

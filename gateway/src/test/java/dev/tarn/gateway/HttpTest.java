@@ -133,7 +133,11 @@ class HttpTest {
                     .contains(ImmutableList.copyOf(members.fieldNames()).toString());
             example.remove("top_k");
         }
-        assertThat(api.get("paths")).hasSize(4);
+        assertFits(
+                api,
+                api.at("/paths/~1v1~1status/get/responses/200/content/application~1json/schema"),
+                body("GET /v1/status HTTP/1.1\r\n\r\n"));
+        assertThat(api.get("paths")).hasSize(5);
         assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
                 .map(code -> ErrorCode.valueOf(code.asText()))
                 .containsExactly(ErrorCode.values());

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -14,6 +16,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ViewFunction;
+import dev.tarn.status.Overview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +40,7 @@ final class MemoryDatasets implements Datasets {
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     volatile ErrorCode failure;
+    volatile Overview overview = LargeCluster.overview(1);
 
     private final Map<String, Dataset> datasets = Map.of(
             "members",
@@ -81,6 +85,11 @@ final class MemoryDatasets implements Datasets {
             });
         }
         return CompletableFuture.runAsync(() -> {}, soon());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> overview() {
+        return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
     }
 
     @Override

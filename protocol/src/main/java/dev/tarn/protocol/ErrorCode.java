@@ -19,7 +19,9 @@ public enum ErrorCode {
     SESSION_AHEAD,
     /** A change may or may not have been saved. */
     OUTCOME_UNKNOWN,
-    /** Stored or received bytes fail their checksum, or are in a format that this release doesn't know. */
+    /** Stored or received bytes fail their checksum, or make no sense. */
     CORRUPT,
+    /** Intact bytes that a newer release wrote. They must be left as they are. */
+    NEWER_FORMAT,
     INTERNAL
 }

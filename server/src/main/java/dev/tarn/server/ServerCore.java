@@ -13,7 +13,9 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.server.feed.Count;
 import dev.tarn.server.feed.FeedServer;
 import dev.tarn.server.feed.Host;
 import dev.tarn.server.feed.Replicas;
@@ -52,6 +54,7 @@ public final class ServerCore implements CallHandler {
     private final Activity activity;
     private final StateFollower control;
     private final Reporter reporter;
+    private final ReadRate readRate;
     private final Budget inbound;
     private final Budget outbound;
     private final Replicas replicas;
@@ -79,6 +82,7 @@ public final class ServerCore implements CallHandler {
         activity = new Activity(resources.loop());
         List<String> sources = stateSources(cluster, node);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
+        readRate = new ReadRate(resources.meters(), resources.loop());
         reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report);
         inbound = new Budget(resources.loop(), resources.unlimitedBudgets());
         outbound = new Budget(resources.loop(), resources.unlimitedBudgets());
@@ -117,6 +121,7 @@ public final class ServerCore implements CallHandler {
 
     private void run() {
         registerGauges();
+        Count.registerAll(resources.meters());
         control.addListener(state -> {
             stateUnsaved = true;
             followControl();
@@ -182,7 +187,8 @@ public final class ServerCore implements CallHandler {
                         .setUp(true))
                 .setControlOffset(control.state().getNextOffset())
                 .setFreeDiskBytes(freeDiskBytes)
-                .setReadP99Micros(lastReadP99Micros);
+                .setReadP99Micros(lastReadP99Micros)
+                .setKeysPerSecond(readRate.keysPerSecond());
         replicas.describe(report);
         lastReport = report.build();
         return lastReport;
@@ -199,7 +205,9 @@ public final class ServerCore implements CallHandler {
         gauge(
                 "disk.used.bytes",
                 () -> held.get().mapToLong(ReplicaReport::getDiskBytes).sum());
-        gauge("disk.free.bytes", () -> freeDiskBytes);
+        gauge(
+                "control.lag.ms",
+                () -> Math.min(resources.loop().nowMs() - control.freshness().asOfMs(), GetReply.UNKNOWN_LAG_MS));
         gauge("budget.in.bytes.per.second", inbound::bytesPerSecond);
         gauge("budget.out.bytes.per.second", outbound::bytesPerSecond);
     }

@@ -132,7 +132,7 @@ class FeedTest {
         rig.append(Rig.record(KEY));
         rig.append(Rig.record(KEY).setFormat(2).setPut(ByteString.EMPTY));
         rig.append(Rig.record(KEY).setSet(FieldUpdates.newBuilder().setSchemaId(1)));
-        rig.loop.runFor(100);
+        rig.loop.runFor(2_000);
         assertThat(a.count("skipped.records")).isEqualTo(6);
         assertThat(rig.server("w").count("skipped.records")).isEqualTo(6);
         assertThat(rig.replicas()).allSatisfy(it -> assertThat(it.text(0, KEY)).isEqualTo("sound"));

@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import com.google.common.collect.ImmutableSet;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import java.util.Arrays;
@@ -33,6 +34,9 @@ record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts
         try {
             return Block.parse(bytes);
         } catch (TarnException e) {
+            if (e.code() == ErrorCode.NEWER_FORMAT) {
+                throw e;
+            }
             throw BadPushException.because(e.getMessage() + ", at offset " + offset + " of the batch log");
         }
     }

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.LittleEndian;
 
@@ -28,15 +29,12 @@ record Frame(byte[] bytes) {
         return new Frame(bytes);
     }
 
-    /** The frame's size, or -1 if the header is damaged. An intact header of another format is refused. */
+    /** The frame's size, or -1 if the header is damaged. An intact header of a newer format is refused. */
     static int statedSize(byte[] header) {
         if (header.length < HEADER_BYTES || !Crc.matches(header, 0, HEADER_BYTES)) {
             return -1;
         }
-        int format = LittleEndian.getInt(header, FORMAT_AT);
-        if (format != FORMAT) {
-            throw Failures.corrupt("Store format " + format + " is unknown to this release, which reads " + FORMAT);
-        }
+        Formats.refuseNewer("A store", LittleEndian.getInt(header, FORMAT_AT), FORMAT);
         int size = LittleEndian.getInt(header, SIZE_AT);
         return size >= HEADER_BYTES ? size : -1;
     }

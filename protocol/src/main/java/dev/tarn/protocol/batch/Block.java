@@ -1,6 +1,7 @@
 package dev.tarn.protocol.batch;
 
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
@@ -29,7 +30,7 @@ public final class Block {
     /** Checks the header and every entry, and keeps the array. Throws CORRUPT if anything is amiss. */
     public static Block parse(byte[] bytes) {
         check(bytes.length >= HEADER_BYTES && Crc.matches(bytes, 0, HEADER_BYTES), "has a damaged header");
-        check(LittleEndian.getInt(bytes, FORMAT_AT) == FORMAT, "is in a format that this release doesn't know");
+        Formats.refuseNewer("A block", LittleEndian.getInt(bytes, FORMAT_AT), FORMAT);
         int count = 0;
         long checksum = 0;
         for (int entry = HEADER_BYTES; entry < bytes.length; count++) {

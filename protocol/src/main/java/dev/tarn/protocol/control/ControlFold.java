@@ -6,7 +6,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
-import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class ControlFold {
     /**
      * Folds in the record at an offset. One that is folded in already is skipped.
      *
-     * @throws TarnException CORRUPT if its format is newer than this release's
+     * @throws TarnException NEWER_FORMAT if its format is newer than this release's
      */
     public static Outcome apply(ClusterState state, long offset, ControlRecord record) {
         checkFormat(record.getFormat());
@@ -75,11 +75,7 @@ public final class ControlFold {
 
     /** Refuses a record or a state that a newer release wrote. */
     public static void checkFormat(int format) {
-        if (Integer.compareUnsigned(format, FORMAT) > 0) {
-            throw new TarnException(
-                    ErrorCode.CORRUPT,
-                    "The control state has format " + format + ", and this release reads up to " + FORMAT);
-        }
+        Formats.refuseNewer("The control state", format, FORMAT);
     }
 
     private static void command(ClusterState.Builder state, long offset, Command command) {

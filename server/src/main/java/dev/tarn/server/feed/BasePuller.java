@@ -144,7 +144,7 @@ final class BasePuller {
                 open.next(),
                 records -> {
                     BaseFeed feed = asFeed(records);
-                    budgeted(LOG, () -> append(by, from, feed), done -> readLog(open, feed.getTo()));
+                    budgeted(Count.BASE_FROM_LOG, () -> append(by, from, feed), done -> readLog(open, feed.getTo()));
                 },
                 failure -> {
                     replica.warn("can't read a batch log", failure.getMessage());
@@ -175,7 +175,10 @@ final class BasePuller {
             return;
         }
         Activity by = reading;
-        budgeted("peer", () -> fetchBlocks(by, peer), feed -> copy(peer, feed.getBlocksCount() == 0 ? 0 : available));
+        budgeted(
+                Count.BASE_FROM_PEER,
+                () -> fetchBlocks(by, peer),
+                feed -> copy(peer, feed.getBlocksCount() == 0 ? 0 : available));
     }
 
     private CompletableFuture<BaseFeed> fetchBlocks(Activity by, String peer) {
@@ -199,12 +202,12 @@ final class BasePuller {
                 });
     }
 
-    private void budgeted(String from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
+    private void budgeted(Count from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
         Activity by = reading;
         by.when(
                 host.inbound().run(use(), Timing.BULK_TIMEOUT_MS, () -> by.start(step), BaseFeed::getSerializedSize),
                 feed -> {
-                    host.count("base.bytes", from, feed.getSerializedSize());
+                    host.count(from, feed.getSerializedSize());
                     hosted.sealIfComplete();
                     if (!by.stopped()) {
                         next.accept(feed);

@@ -26,7 +26,7 @@ public record Host(
         return resources.loop().nowMs();
     }
 
-    void count(String name, String source, long amount) {
-        resources.meters().counter("tarn.server." + name, "source", source).increment((double) amount);
+    void count(Count count, long amount) {
+        count.in(resources.meters()).increment((double) amount);
     }
 }

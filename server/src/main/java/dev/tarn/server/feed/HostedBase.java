@@ -4,6 +4,8 @@ import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.BadPushException;
@@ -86,10 +88,18 @@ final class HostedBase {
         activity.when(
                 replica.use(activity, slowWork, () -> seal(base, manifest, partition)),
                 rejection -> rejection.ifPresentOrElse(this::reject, this::becomeWhole),
-                cause -> activity.after(RETRY_MS, () -> {
-                    sealing = false;
-                    sealIfComplete();
-                }));
+                this::notSealed);
+    }
+
+    private void notSealed(TarnException cause) {
+        if (cause.code() != ErrorCode.NEWER_FORMAT) {
+            activity.after(RETRY_MS, () -> {
+                sealing = false;
+                sealIfComplete();
+            });
+        } else if (States.running(push)) {
+            reject(PushFailure.newBuilder().setMessage(cause.getMessage()).build());
+        }
     }
 
     private static Optional<PushFailure> seal(Base base, Manifest manifest, int partition) {

@@ -209,7 +209,18 @@ final class HostedReplica {
                 .setPosition(position())
                 .setLagMs(lagMs())
                 .setDiskBytes(stream().diskBytes() + baseBytes)
+                .putAllPushBytes(pushBytes())
                 .build();
+    }
+
+    private Map<Long, Long> pushBytes() {
+        Map<Long, Long> bytes = new LinkedHashMap<>();
+        bases.forEach((pushId, base) -> {
+            if (States.running(base.push())) {
+                bytes.put(pushId, base.store().map(Base::diskBytes).orElse(0L));
+            }
+        });
+        return bytes;
     }
 
     List<AbortCause> failedPushes() {
@@ -224,7 +235,7 @@ final class HostedReplica {
                 this,
                 cause,
                 host.disk().replicaDir(id()));
-        host.resources().meters().counter("tarn.server.halted.replicas").increment();
+        host.count(Count.HALTED_REPLICAS, 1);
         stop();
     }
 

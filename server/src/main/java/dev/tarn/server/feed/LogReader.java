@@ -60,10 +60,14 @@ final class LogReader implements StreamSource {
         activity.when(
                 host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
                 offset -> {
+                    host.count(Count.HEARTBEATS_SAVED, 1);
                     next.run();
                     replica.freshOnceAt(offset + 1, sentMs);
                 },
-                failure -> next.run());
+                failure -> {
+                    host.count(Count.HEARTBEATS_FAILED, 1);
+                    next.run();
+                });
     }
 
     private void read() {
@@ -109,13 +113,12 @@ final class LogReader implements StreamSource {
 
     private void wrote(List<LogRecord> records, long readMs, StreamWriter.Written written) {
         if (!written.skipped().isEmpty()) {
-            host.count("skipped.records", "stream", written.skipped().size());
+            host.count(Count.SKIPPED_RECORDS, written.skipped().size());
             replica.warn("skipped a record of the stream log", written.skipped().getFirst());
         }
         if (written.obstacle() == StreamWriter.Obstacle.NONE) {
             host.count(
-                    "stream.bytes",
-                    "log",
+                    Count.STREAM_FROM_LOG,
                     records.stream().mapToLong(record -> record.value().length).sum());
             read();
         } else if (written.obstacle() == StreamWriter.Obstacle.INCOMPLETE && host.nowMs() - readMs > WAIT_FOR_PEER_MS) {

@@ -114,8 +114,7 @@ final class PeerReader implements StreamSource {
     private void stepped(Step step, boolean bulk) {
         latest = step.answer();
         host.count(
-                "stream.bytes",
-                bulk ? "copy" : "leader",
+                bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER,
                 latest.feed().getChunk().size());
         replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
         if (!step.taken() && !replica.writer().standing()) {

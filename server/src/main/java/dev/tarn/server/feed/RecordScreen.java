@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -47,6 +48,12 @@ final class RecordScreen {
      */
     Optional<StreamRecord> check(byte[] bytes, boolean schemasCurrent) {
         StreamRecord record = parse(bytes);
+        // A new format is announced in the control log first, which stops an older release's state for good.
+        if (Formats.newer(record.getFormat(), FORMAT) && !schemasCurrent) {
+            return Optional.empty();
+        }
+        require(record.getFormat() == FORMAT, "is in a format that the cluster doesn't use");
+        require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         if (record.hasHeartbeat()) {
             return Optional.of(record);
         }
@@ -80,10 +87,7 @@ final class RecordScreen {
 
     private static StreamRecord parse(byte[] bytes) {
         try {
-            StreamRecord record = StreamRecord.parseFrom(bytes);
-            require(record.getFormat() == FORMAT, "is in an unknown format");
-            require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
-            return record;
+            return StreamRecord.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new TarnException(ErrorCode.INVALID, "The record is malformed", e);
         }

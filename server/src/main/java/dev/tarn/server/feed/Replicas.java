@@ -165,6 +165,10 @@ public final class Replicas {
         if (failure.code() == ErrorCode.CORRUPT) {
             noteDamage("A replica", failure.getMessage());
             discard(id);
+        } else if (failure.code() == ErrorCode.NEWER_FORMAT) {
+            // It stays in transit, so nothing opens or deletes it.
+            LOG.error("The replica in {} is left as it is: {}", host.disk().replicaDir(id), failure.getMessage());
+            host.count(Count.HALTED_REPLICAS, 1);
         } else {
             LOG.warn("Can't open a replica: {}", failure.getMessage());
             activity.after(RETRY_MS, () -> arrived(id));
@@ -182,7 +186,7 @@ public final class Replicas {
 
     private void noteDamage(String replica, String cause) {
         LOG.warn("{} is discarded, and will be copied again: {}", replica, cause);
-        resources.meters().counter("tarn.server.corrupt.replicas").increment();
+        host.count(Count.CORRUPT_REPLICAS, 1);
     }
 
     private void drop(HostedReplica replica) {

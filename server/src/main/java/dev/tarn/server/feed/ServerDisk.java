@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.server.replica.ReplicaId;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ServerDisk implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ServerDisk.class);
     private static final int FORMAT = 1;
+    private static final Pattern OWNER_FORMAT = Pattern.compile("format ([0-9]{1,9})");
     private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
 
     private final Path dir;
@@ -86,6 +88,10 @@ public final class ServerDisk implements AutoCloseable {
             replace(file, (owner + "\n").getBytes(UTF_8));
         }
         String found = new String(Files.readAllBytes(file), UTF_8).strip();
+        Matcher format = OWNER_FORMAT.matcher(found);
+        if (format.lookingAt()) {
+            Formats.refuseNewer(dir.toString(), Integer.parseInt(format.group(1)), FORMAT);
+        }
         if (!found.equals(owner)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,

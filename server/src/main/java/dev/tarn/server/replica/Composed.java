@@ -6,6 +6,7 @@ import dev.tarn.proto.ComposedValue;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.OffsetUpdates;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.ValueCodec;
@@ -39,9 +40,7 @@ public final class Composed {
     public static Composed parse(byte[] buffer, int start, int length) {
         try {
             ComposedValue parts = ComposedValue.parser().parseFrom(buffer, start, length);
-            if (parts.getFormat() != FORMAT) {
-                throw new TarnException(ErrorCode.CORRUPT, "A stream entry is in unknown format " + parts.getFormat());
-            }
+            Formats.refuseNewer("A stream entry", parts.getFormat(), FORMAT);
             return new Composed(parts);
         } catch (InvalidProtocolBufferException e) {
             throw new TarnException(ErrorCode.CORRUPT, "A stream entry is malformed", e);

@@ -56,6 +56,13 @@ public final class Faults {
         bed.cluster().kill(nodes);
     }
 
+    /** As an operator would, with SIGTERM. */
+    public void stop(List<LocalNode> nodes) {
+        tell("Stop", nodes);
+        killed.addAll(nodes);
+        bed.cluster().stop(nodes);
+    }
+
     public void pause(List<LocalNode> nodes) {
         tell("Pause", nodes);
         paused.addAll(nodes);

@@ -1,0 +1,84 @@
+package dev.tarn.status;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** Datasets, versions and pushes as the commands and the status page show them. */
+public final class DatasetRows {
+    private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+
+    private DatasetRows() {}
+
+    public static ObjectNode summary(Dataset dataset) {
+        DatasetSpec spec = dataset.getSpec();
+        Version current = States.currentVersion(dataset);
+        ObjectNode summary = JSON.objectNode().put("name", spec.getName());
+        spec.getKeyColumnsList().forEach(summary.putArray("key")::add);
+        summary.put("partitions", spec.getPartitions())
+                .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
+                .put("ttl_ms", spec.getTtlMs())
+                .put("version", current.getNumber());
+        return withSize(summary, manifest(dataset, current));
+    }
+
+    public static ArrayNode versions(Dataset dataset) {
+        ArrayNode versions = JSON.arrayNode();
+        for (Version version : dataset.getVersionsList()) {
+            ObjectNode row = JSON.objectNode()
+                    .put("version", version.getNumber())
+                    .put("current", version.equals(States.currentVersion(dataset)))
+                    .put("rollback", version.getRollback())
+                    .put("as_of", version.getAsOfMs() == 0 ? null : time(version.getAsOfMs()))
+                    .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()));
+            versions.add(withSize(row, manifest(dataset, version)));
+        }
+        return versions;
+    }
+
+    /** Those that are running, held or recently aborted. */
+    public static ArrayNode pushes(Dataset dataset) {
+        ArrayNode pushes = JSON.arrayNode();
+        for (Push push : dataset.getPushesList()) {
+            if (push.getStage() != Push.Stage.ACTIVATED) {
+                ObjectNode row = JSON.objectNode()
+                        .put("push", pushId(push.getId()))
+                        .put("stage", stage(push))
+                        .put("failure", push.hasFailure() ? push.getFailure().getMessage() : null);
+                pushes.add(withSize(row, push.getManifest()));
+            }
+        }
+        return pushes;
+    }
+
+    public static String pushId(long id) {
+        return HexFormat.of().toHexDigits(id);
+    }
+
+    static String stage(Push push) {
+        return push.getHeld() && States.running(push)
+                ? "held"
+                : push.getStage().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String time(long epochMs) {
+        return Instant.ofEpochMilli(epochMs).toString();
+    }
+
+    private static Manifest manifest(Dataset dataset, Version version) {
+        return States.push(dataset, version.getPushId()).map(Push::getManifest).orElse(Manifest.getDefaultInstance());
+    }
+
+    private static ObjectNode withSize(ObjectNode row, Manifest manifest) {
+        return row.put("keys", States.keys(manifest)).put("bytes", States.bytes(manifest));
+    }
+}

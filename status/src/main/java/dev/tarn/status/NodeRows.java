@@ -1,0 +1,120 @@
+package dev.tarn.status;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import dev.tarn.proto.NodeReport;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerVitals;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.States;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one region: those of the cluster file, and servers that have joined without being in it. */
+final class NodeRows {
+    /** What the Fresh promise allows. */
+    private static final long FRESH_MS = 10_000;
+
+    private enum State {
+        UP(false),
+        ACTIVE(false),
+        STANDBY(false),
+        DRAINED(false),
+        /** Nothing watches a gateway but its metrics. */
+        UNCHECKED(false),
+        CATCHING_UP(true),
+        LAGGING(true),
+        NOT_READY(true),
+        NOT_JOINED(true),
+        UNKNOWN(true),
+        DOWN(true);
+
+        final boolean troubled;
+
+        State(boolean troubled) {
+            this.troubled = troubled;
+        }
+    }
+
+    private final Overview overview;
+    private final String region;
+    private final ArrayNode rows = JsonNodeFactory.instance.arrayNode();
+
+    NodeRows(Overview overview, String region) {
+        this.overview = overview;
+        this.region = region;
+    }
+
+    ArrayNode toJson() {
+        for (NodeConfig node : overview.cluster().nodes()) {
+            if (node.region().equals(region) && !overview.state().containsServers(node.name())) {
+                add(node.name(), node.role(), state(node));
+            }
+        }
+        Map<String, ServerVitals> vitals =
+                Maps.uniqueIndex(overview.report(region).getServersList(), ServerVitals::getName);
+        States.servers(overview.state(), region).forEach(server -> add(server, vitals.get(server.getName())));
+        return rows;
+    }
+
+    private State state(NodeConfig node) {
+        NodeReport report = overview.reports().get(node.name());
+        return switch (node.role()) {
+            case GATEWAY -> State.UNCHECKED;
+            case SERVER -> State.NOT_JOINED;
+            case LOG -> state(report, State.UP);
+            case CONTROLLER ->
+                state(
+                        report,
+                        overview.recorded(region).getController().equals(node.name()) ? State.ACTIVE : State.STANDBY);
+        };
+    }
+
+    private static State state(@Nullable NodeReport report, State ifReady) {
+        if (report == null) {
+            return State.DOWN;
+        }
+        return report.getReady() ? ifReady : State.NOT_READY;
+    }
+
+    private static State state(Server server, @Nullable ServerVitals vitals) {
+        if (!server.getUp()) {
+            return State.DOWN;
+        }
+        if (vitals == null) {
+            return State.UNKNOWN;
+        }
+        if (server.getDrained()) {
+            return State.DRAINED;
+        }
+        if (vitals.getServing() < vitals.getReplicas()) {
+            return State.CATCHING_UP;
+        }
+        return vitals.getLagMs() > FRESH_MS ? State.LAGGING : State.UP;
+    }
+
+    private void add(Server server, @Nullable ServerVitals vitals) {
+        ObjectNode row =
+                add(server.getName(), Role.SERVER, state(server, vitals)).put("zone", server.getZone());
+        if (vitals != null) {
+            row.put("replicas", vitals.getReplicas())
+                    .put("serving", vitals.getServing())
+                    .put("lag_ms", vitals.getLagMs())
+                    .put("read_p99_micros", vitals.getReadP99Micros())
+                    .put("keys_per_second", vitals.getKeysPerSecond())
+                    .put("free_disk_bytes", vitals.getFreeDiskBytes());
+        }
+    }
+
+    private ObjectNode add(String name, Role role, State state) {
+        return rows.addObject()
+                .put("name", name)
+                .put("role", role.toString())
+                .put("state", state.name().toLowerCase(Locale.ROOT).replace('_', ' '))
+                .put("troubled", state.troubled);
+    }
+}

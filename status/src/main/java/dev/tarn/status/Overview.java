@@ -1,0 +1,160 @@
+package dev.tarn.status;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import dev.tarn.client.Admin;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.NodeReport;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.PushProgress;
+import dev.tarn.proto.Rebuild;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionReport;
+import dev.tarn.proto.RegionSample;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.States;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * How the whole cluster stands. Servers are never asked: each region's active controller has their reports already.
+ *
+ * @param reports by name, of the controllers and log nodes that answered
+ */
+public record Overview(ClusterConfig cluster, ClusterState state, Map<String, NodeReport> reports) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Never fails: a node that doesn't answer is shown as such. */
+    public static CompletableFuture<Overview> gather(TarnClient client) {
+        ClusterConfig cluster = client.cluster();
+        Admin admin = client.admin();
+        Map<String, NodeReport> reports = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] calls = cluster.nodes().stream()
+                .filter(node -> node.role() == Role.CONTROLLER || node.role() == Role.LOG)
+                .map(node -> admin.describeNode(node, TIMEOUT).thenAccept(report -> reports.put(node.name(), report)))
+                .toArray(CompletableFuture[]::new);
+        return CompletableFuture.allOf(calls).handle((_, _) -> new Overview(cluster, admin.state(), reports));
+    }
+
+    /** Takes milliseconds in a large cluster, so keep it off the client's threads. */
+    public ObjectNode toJson() {
+        ObjectNode overview = JsonNodeFactory.instance.objectNode();
+        ArrayNode regions = overview.putArray("regions");
+        ArrayNode datasets = overview.putArray("datasets");
+        ArrayNode pushes = overview.putArray("pushes");
+        ArrayNode rebuilds = overview.putArray("rebuilds");
+        for (String region : cluster.regions()) {
+            describeRegion(region, regions.addObject());
+            report(region).getRebuildsList().forEach(rebuild -> describe(rebuild, rebuilds.addObject()));
+        }
+        for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
+            datasets.add(describe(dataset));
+            dataset.getPushesList().stream()
+                    .filter(States::running)
+                    .forEach(push -> addProgress(dataset, push, pushes));
+        }
+        return overview;
+    }
+
+    private void describeRegion(String name, ObjectNode row) {
+        List<Server> servers = States.servers(state, name);
+        row.put("name", name)
+                .put("state", condition(name))
+                .put("controller", recorded(name).getController())
+                .put("servers", servers.size());
+        ArrayNode down = row.putArray("down");
+        ArrayNode drained = row.putArray("drained");
+        servers.stream().filter(server -> !server.getUp()).forEach(server -> down.add(server.getName()));
+        servers.stream().filter(Server::getDrained).forEach(server -> drained.add(server.getName()));
+        RegionReport report = report(name);
+        ArrayNode history = row.putArray("history");
+        if (report.getHistoryCount() > 0) {
+            RegionSample now = Iterables.getLast(report.getHistoryList());
+            describe(now, row)
+                    .put("unserved_partitions", report.getUnservedPartitions())
+                    .put("endangered_partitions", report.getEndangeredPartitions())
+                    .put("rebuilds", report.getRebuildCount());
+            report.getHistoryList()
+                    .forEach(sample ->
+                            describe(sample, history.addObject()).put("age_ms", now.getAtMs() - sample.getAtMs()));
+        }
+        row.set("nodes", new NodeRows(this, name).toJson());
+    }
+
+    private String condition(String region) {
+        if (cluster.nodes(Role.CONTROLLER, region).isEmpty()) {
+            return "log only";
+        }
+        // With the log down no heartbeat is counted, and the state alone would show every region as it last was.
+        boolean answers =
+                cluster.nodes(Role.CONTROLLER, region).stream().anyMatch(node -> reports.containsKey(node.name()));
+        if (!answers || !States.alive(state, region)) {
+            return "unreachable";
+        }
+        if (recorded(region).getDrained()) {
+            return "drained";
+        }
+        return States.healthy(state, region) ? "healthy" : "impaired";
+    }
+
+    private static ObjectNode describe(RegionSample sample, ObjectNode row) {
+        return row.put("keys_per_second", sample.getKeysPerSecond())
+                .put("read_p99_micros", sample.getReadP99Micros())
+                .put("lag_ms", sample.getLagMs());
+    }
+
+    private static void describe(Rebuild rebuild, ObjectNode row) {
+        row.put("server", rebuild.getServer())
+                .put("dataset", rebuild.getDataset())
+                .put("partition", rebuild.getPartition())
+                .put("bytes", rebuild.getBytes())
+                .put("expected_bytes", rebuild.getExpectedBytes());
+    }
+
+    private ObjectNode describe(Dataset dataset) {
+        ObjectNode row = DatasetRows.summary(dataset);
+        cluster.regions().stream()
+                .filter(region ->
+                        recorded(region).getProgress().getBehindDatasetsList().contains(dataset.getId()))
+                .forEach(row.putArray("behind")::add);
+        row.set("versions", DatasetRows.versions(dataset));
+        return row.set("pushes", DatasetRows.pushes(dataset));
+    }
+
+    private void addProgress(Dataset dataset, Push push, ArrayNode pushes) {
+        for (String region : cluster.regions()) {
+            if (dataset.containsPlacements(region)) {
+                PushProgress progress =
+                        report(region).getPushesOrDefault(push.getId(), PushProgress.getDefaultInstance());
+                pushes.addObject()
+                        .put("dataset", dataset.getSpec().getName())
+                        .put("push", DatasetRows.pushId(push.getId()))
+                        .put("stage", DatasetRows.stage(push))
+                        .put("region", region)
+                        .put("bytes", progress.getBytes())
+                        .put("ready_replicas", progress.getReadyReplicas())
+                        .put("replicas", progress.getReplicas());
+            }
+        }
+    }
+
+    Region recorded(String region) {
+        return state.getRegionsOrDefault(region, Region.getDefaultInstance());
+    }
+
+    /** Empty if the region's active controller didn't answer. */
+    RegionReport report(String region) {
+        return reports.getOrDefault(recorded(region).getController(), NodeReport.getDefaultInstance())
+                .getRegion();
+    }
+}
