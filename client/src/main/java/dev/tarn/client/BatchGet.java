@@ -46,6 +46,7 @@ final class BatchGet {
 
     private boolean backingOff;
     private boolean sessionAhead;
+    private boolean passedOverStale;
     private @Nullable TarnException lastFailure;
 
     BatchGet(Batch batch, Route route, long deadlineMs, RetryBudget budget, int salt) {
@@ -123,6 +124,13 @@ final class BatchGet {
             newestVersion = reply.currentVersion();
             route.newestVersion.accumulateAndGet(newestVersion, Math::max);
             moveTo(newestVersion);
+        } else if (origin == read
+                && reply.lagMs() > BAD_LAG_MS
+                && !passedOverStale
+                && read.hasSoundNeighbours(part, route, nowMs)) {
+            // Only once, since the whole region may lag, and a stale answer is better than none.
+            passedOverStale = true;
+            read.release(part);
         } else if (origin == read) {
             read.accept(part, reply);
             Limits.check("The size in bytes of a batch-get's values", read.valueBytes, Limits.REQUEST_BYTES);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,6 +152,16 @@ final class VersionRead {
         return Arrays.stream(part.keys, 0, part.size)
                 .anyMatch(
                         key -> !answered[key] && Integer.bitCount(tried[key]) < route.replicas[partitions[key]].length);
+    }
+
+    /** Whether each key of the part has an untried replica in the client's region that nothing much is known against. */
+    boolean hasSoundNeighbours(Part part, Route route, long nowMs) {
+        return Arrays.stream(part.keys, 0, part.size).allMatch(key -> {
+            Route.Replica[] replicas = route.replicas[partitions[key]];
+            return IntStream.range(0, replicas.length)
+                    .anyMatch(i -> (tried[key] & 1 << i) == 0
+                            && replicas[i].penalty() + replicas[i].peer().penalty(nowMs) <= Penalty.SLOW);
+        });
     }
 
     /** Lets every key try all its replicas again. */

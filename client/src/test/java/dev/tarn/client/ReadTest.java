@@ -157,6 +157,17 @@ class ReadTest {
     }
 
     @Test
+    void takesAStaleAnswerOnlyWhenItsRegionHasNoBetter() {
+        cluster.node("east-2").lagMs = 60_000;
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(5_000);
+            loop.run(500);
+        }
+        set("east", node -> node.lagMs = 60_000);
+        assertThat(read().lagMs()).isGreaterThanOrEqualTo(60_000);
+    }
+
+    @Test
     void theWholeRequestMovesToAVersionThatOnePartShows() {
         set("east-0", node -> node.knownVersion = 2);
         set("east-1", node -> node.knownVersion = 2);
