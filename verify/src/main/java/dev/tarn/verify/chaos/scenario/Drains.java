@@ -10,6 +10,7 @@ import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Clients follow a drain, and come back. */
 final class Drains {
@@ -23,12 +24,10 @@ final class Drains {
         List<LocalNode> servers = run.bed().nodes(Role.SERVER, region);
         Admin admin = run.client(run.any(REGIONS)).admin();
         run.mark("Drain " + region);
-        run.await("The drain", admin.setRegionDrained(region, true));
-        watchReadsLeave(run, servers);
+        watchReadsLeave(run, servers, admin.setRegionDrained(region, true));
         run.push(region);
         run.mark("Restore " + region);
-        run.await("The restore", admin.setRegionDrained(region, false));
-        watchReadsReturn(run, servers);
+        watchReadsReturn(run, servers, admin.setRegionDrained(region, false));
     }
 
     static void server(Run run) {
@@ -36,16 +35,14 @@ final class Drains {
         String name = server.getFirst().name();
         Admin admin = run.client(run.any(REGIONS)).admin();
         run.mark("Drain " + name);
-        run.await("The drain", admin.setServerDrained(name, true));
-        watchReadsLeave(run, server);
+        watchReadsLeave(run, server, admin.setServerDrained(name, true));
         run.faults().kill(server);
         run.recover();
         run.mark("Restore " + name);
-        run.await("The restore", admin.setServerDrained(name, false));
-        watchReadsReturn(run, server);
+        watchReadsReturn(run, server, admin.setServerDrained(name, false));
     }
 
-    private static void watchReadsLeave(Run run, List<LocalNode> servers) {
+    private static void watchReadsLeave(Run run, List<LocalNode> servers, CompletableFuture<?> drain) {
         long drainedMs = run.nowMs();
         long lastReadMs = drainedMs;
         for (double keys = keysRead(servers); run.nowMs() < drainedMs + WATCH_MS; run.sleep(100)) {
@@ -53,15 +50,17 @@ final class Drains {
             lastReadMs = now > keys ? run.nowMs() : lastReadMs;
             keys = now;
         }
+        run.await("The drain", drain);
         long tookMs = lastReadMs - drainedMs;
         run.demand().within("Clients leave", FOLLOW_MS, figures -> tookMs);
     }
 
-    private static void watchReadsReturn(Run run, List<LocalNode> servers) {
+    private static void watchReadsReturn(Run run, List<LocalNode> servers, CompletableFuture<?> restore) {
         long restoredMs = run.nowMs();
         double keys = keysRead(servers);
         boolean returned = Poll.until(Duration.ofMinutes(1), () -> keysRead(servers) > keys);
         long tookMs = run.nowMs() - restoredMs;
+        run.await("The restore", restore);
         run.demand().that("Clients return", returned, returned ? "yes" : "no");
         run.demand().within("Clients return", FOLLOW_MS, figures -> tookMs);
     }

@@ -75,9 +75,10 @@ final class Outages {
         }
         killAll(run, run.bed().nodes());
         run.recover();
-        run.push(REGIONS.getFirst());
-        Leaders.pause(run);
+        // The second push begins earlier than the first, by their controllers' clocks.
         run.push(REGIONS.getLast());
+        Leaders.pause(run);
+        run.push(REGIONS.getFirst());
         run.rollBack(REGIONS.getFirst());
         skew(run, 0);
         killAll(run, run.bed().nodes());
