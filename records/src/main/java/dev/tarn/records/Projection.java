@@ -29,10 +29,39 @@ final class Projection implements ViewFunction {
     @Override
     public byte[] apply(ByteBuffer value) {
         Cursor in = new Cursor(value);
+        return project(in.readSchemaId(), 0, in);
+    }
+
+    @Override
+    public Span span(ByteBuffer value) {
+        Cursor in = new Cursor(value);
         int id = in.readSchemaId();
+        int idBytes = in.position();
+        in.skipFields(schemas.value(id), firstField(id));
+        int start = in.position();
+        project(id, firstField(id), in);
+        return new Span(idBytes, start, in.position());
+    }
+
+    @Override
+    public byte[] applyToExcerpt(ByteBuffer excerpt) {
+        Cursor in = new Cursor(excerpt);
+        int id = in.readSchemaId();
+        return project(id, firstField(id), in);
+    }
+
+    /** The place of the first named field among those of a value. */
+    private int firstField(int id) {
+        List<Schema.Field> wanted = schema(id).getFields();
+        return wanted.isEmpty()
+                ? 0
+                : schemas.value(id).getField(wanted.get(0).name()).pos();
+    }
+
+    private byte[] project(int id, int firstField, Cursor in) {
         Sink out = Sink.forValue(id);
         List<Schema.Field> fields = schemas.value(id).getFields();
-        for (int i = 0, left = names.size(); i < fields.size() && left > 0; i++) {
+        for (int i = firstField, left = schema(id).getFields().size(); left > 0; i++) {
             int start = in.position();
             in.skip(fields.get(i).schema());
             if (names.contains(fields.get(i).name())) {

@@ -3,6 +3,7 @@ package dev.tarn.records;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dot product or cosine of a query with a vector field, read in place. A null or empty vector has no score, a null
@@ -13,7 +14,8 @@ final class Scorer implements ViewFunction {
 
     private final Schemas schemas;
     private final Schema.Field field;
-    private final float[] query;
+    private final FloatMath math;
+    private final double[] query;
     private final boolean cosine;
     private final double queryNorm;
 
@@ -22,10 +24,11 @@ final class Scorer implements ViewFunction {
         double squares;
     }
 
-    Scorer(Schemas schemas, View.Score score) {
+    Scorer(Schemas schemas, View.Score score, FloatMath math) {
         this.schemas = schemas;
+        this.math = math;
         field = schemas.field(schemas.newestId(), score.field());
-        query = score.query();
+        query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;
         if (!isVector(Types.nonNull(field.schema()))) {
             throw new Misfit(
@@ -33,8 +36,9 @@ final class Scorer implements ViewFunction {
                     .in(field.name());
         }
         double squares = 0;
-        for (float element : query) {
-            squares += (double) element * element;
+        for (int i = 0; i < query.length; i++) {
+            query[i] = score.query()[i];
+            squares += query[i] * query[i];
         }
         queryNorm = Math.sqrt(squares);
         if (query.length == 0 || !Double.isFinite(queryNorm)) {
@@ -53,14 +57,41 @@ final class Scorer implements ViewFunction {
     @Override
     public byte[] apply(ByteBuffer value) {
         Cursor in = new Cursor(value);
+        return scoreField(skipToVector(schemas.value(in.readSchemaId()), in), in);
+    }
+
+    @Override
+    public Span span(ByteBuffer value) {
+        Cursor in = new Cursor(value);
         Schema record = schemas.value(in.readSchemaId());
+        int idBytes = in.position();
+        Schema.Field written = skipToVector(record, in);
+        int start = in.position();
+        if (written != null) {
+            in.skip(written.schema());
+        }
+        return new Span(idBytes, start, in.position());
+    }
+
+    @Override
+    public byte[] applyToExcerpt(ByteBuffer excerpt) {
+        Cursor in = new Cursor(excerpt);
+        return scoreField(schemas.value(in.readSchemaId()).getField(field.name()), in);
+    }
+
+    /** Null if the record's schema is from before the field. */
+    private Schema.@Nullable Field skipToVector(Schema record, Cursor in) {
         Schema.Field written = record.getField(field.name());
+        in.skipFields(record, written == null ? 0 : written.pos());
+        return written;
+    }
+
+    private byte[] scoreField(Schema.@Nullable Field written, Cursor in) {
         if (written == null) {
             Sink fallback = new Sink();
             Encoder.writeDefault(field, fallback);
             return score(field.schema(), new Cursor(fallback.toBytes()));
         }
-        in.skipFields(record, written.pos());
         return score(written.schema(), in);
     }
 
@@ -91,8 +122,13 @@ final class Scorer implements ViewFunction {
     }
 
     private void addBlock(Schema element, Cursor in, int from, int count, Sums sums) {
-        int done = element.getType() == Schema.Type.FLOAT ? addFloats(in, from, count, sums) : 0;
-        for (int i = done; i < count; i++) {
+        if (element.getType() == Schema.Type.FLOAT) {
+            int start = in.advance((long) count * Float.BYTES);
+            sums.dot += math.dot(in.buffer(), start, count, query, from);
+            sums.squares += cosine ? math.squares(in.buffer(), start, count) : 0;
+            return;
+        }
+        for (int i = 0; i < count; i++) {
             double value = switch ((element.isUnion() ? in.readChoice(element.getTypes()) : element).getType()) {
                 case FLOAT -> in.readFloat();
                 case DOUBLE -> in.readDouble();
@@ -101,30 +137,6 @@ final class Scorer implements ViewFunction {
             sums.dot += value * query[from + i];
             sums.squares += value * value;
         }
-    }
-
-    /** Four floats a step, summed before they join the total, so that the additions overlap. Returns how many it took. */
-    private int addFloats(Cursor in, int from, int count, Sums sums) {
-        int taken = count & ~3;
-        ByteBuffer buffer = in.buffer();
-        int start = in.advance((long) taken * Float.BYTES);
-        double dot = 0;
-        double squares = 0;
-        for (int i = 0; i < taken; i += 4) {
-            int at = start + i * Float.BYTES;
-            double a = buffer.getFloat(at);
-            double b = buffer.getFloat(at + 4);
-            double c = buffer.getFloat(at + 8);
-            double d = buffer.getFloat(at + 12);
-            int q = from + i;
-            dot += (a * query[q] + b * query[q + 1]) + (c * query[q + 2] + d * query[q + 3]);
-            if (cosine) {
-                squares += (a * a + b * b) + (c * c + d * d);
-            }
-        }
-        sums.dot += dot;
-        sums.squares += squares;
-        return taken;
     }
 
     private Misfit wrongLength(int length) {

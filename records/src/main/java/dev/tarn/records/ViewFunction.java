@@ -2,8 +2,18 @@ package dev.tarn.records;
 
 import java.nio.ByteBuffer;
 
-/** Computes a view from stored bytes, without decoding the record. Thread-safe. */
+/**
+ * Computes a view from stored bytes, without decoding the record. Thread-safe. Each method reads between the buffer's
+ * position and limit, and leaves the buffer as it was.
+ */
 public interface ViewFunction {
-    /** Reads the value between the buffer's position and limit, and leaves the buffer as it was. */
+    /** The bytes of a value that a view depends on: the schema id at its front, and {@code [start, end)}. */
+    record Span(int idBytes, int start, int end) {}
+
     byte[] apply(ByteBuffer value);
+
+    Span span(ByteBuffer value);
+
+    /** The same as {@link #apply}, given only the bytes of the value's {@link #span}. */
+    byte[] applyToExcerpt(ByteBuffer excerpt);
 }

@@ -8,8 +8,10 @@ import static dev.tarn.records.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.primitives.Bytes;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -56,6 +58,31 @@ class ViewTest {
             assertThat((double) score(codec, View.Metric.DOT, value, query)).isCloseTo(dot, within(1e-5));
             assertThat((double) score(codec, View.Metric.COSINE, value, query))
                     .isCloseTo(dot / Math.sqrt(vectorSquares * querySquares), within(1e-6));
+        }
+    }
+
+    @Test
+    void anExcerptGivesTheSameAsItsValue() {
+        String old = row("big 'string'", "a 'int'");
+        String wide = row(
+                "big 'string'", "a 'int'", "v ['null'," + FLOATS + "]", "b 'int','default':7", "c ['null','string']");
+        DatasetCodec codec = codec(old, wide);
+        List<View> views = List.of(
+                new View.Score("v", View.Metric.COSINE, new float[] {1, 2}),
+                new View.Fields(List.of("b", "a")),
+                new View.Fields(List.of("b")));
+        for (byte[] value : List.of(
+                encode(codec(old), "{'big':'xxxx','a':1}"),
+                encode(codec, "{'big':'xxxx','a':1,'v':null,'b':2,'c':'xxxx'}"),
+                encode(codec, "{'big':'xxxx','a':1,'v':[3,4],'b':2,'c':'xxxx'}"))) {
+            for (View view : views) {
+                ViewFunction function = codec.view(view);
+                ViewFunction.Span span = function.span(direct(value));
+                byte[] excerpt = Bytes.concat(
+                        Arrays.copyOf(value, span.idBytes()), Arrays.copyOfRange(value, span.start(), span.end()));
+                assertThat(excerpt).doesNotContain('x');
+                assertThat(function.applyToExcerpt(direct(excerpt))).isEqualTo(function.apply(direct(value)));
+            }
         }
     }
 

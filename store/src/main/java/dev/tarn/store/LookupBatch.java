@@ -203,6 +203,10 @@ public final class LookupBatch {
         return streamOffset;
     }
 
+    Probe probe(int key) {
+        return probes[key];
+    }
+
     private static long touch(MemorySegment memory, long position, int length) {
         long sum = memory.get(JAVA_BYTE, position + length - 1);
         for (int at = 0; at < length; at += CACHE_LINE_BYTES) {

@@ -65,6 +65,10 @@ final class Probe {
         return Objects.requireNonNull(keyBytes);
     }
 
+    long hash() {
+        return hash;
+    }
+
     boolean atEntry() {
         return stop == Stop.STREAM_ENTRY || stop == Stop.BASE_ENTRY;
     }

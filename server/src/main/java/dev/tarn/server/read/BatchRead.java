@@ -13,12 +13,13 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.Composed;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.store.ExcerptReader;
+import dev.tarn.store.ExcerptTable;
 import dev.tarn.store.LookupBatch;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -42,6 +43,7 @@ final class BatchRead {
     private final Loop loop;
     private final RequestCodec request = new RequestCodec();
     private final LookupBatch lookups = new LookupBatch();
+    private final ExcerptReader excerpts;
     /** By partition, the position that would let a refused key be answered. */
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
     /** Per key, its number among the look-ups, or one of the refusals above. */
@@ -50,11 +52,12 @@ final class BatchRead {
     private int located;
     private long freshAsOfMs;
     private @Nullable DatasetView dataset;
-    private @Nullable ViewFunction view;
+    private @Nullable ViewRead view;
 
-    BatchRead(Catalog catalog, Loop loop) {
+    BatchRead(Catalog catalog, Loop loop, ExcerptTable excerptTable) {
         this.catalog = catalog;
         this.loop = loop;
+        excerpts = new ExcerptReader(lookups, excerptTable);
     }
 
     /** Decides which keys can be answered here, and finds them in the indexes. */
@@ -133,8 +136,8 @@ final class BatchRead {
     /** The whole reply, which the caller must send. */
     ByteBuf answer(Exchange exchange) {
         View wanted = request.view();
-        view = wanted == null ? null : source().codec().view(wanted);
         lookups.touch();
+        view = wanted == null ? null : new ViewRead(source(), wanted, excerpts, located);
         ByteBuf out = exchange.allocate(expectedBytes());
         try {
             int start = out.writerIndex();
@@ -168,7 +171,15 @@ final class BatchRead {
             ReplyCodec.writeAnswerHead(out, REFUSALS[-1 - slots[key]], 0, 0);
             return;
         }
+        byte[] viewed = view == null ? null : view.ofExcerpt(slots[key]);
+        if (viewed != null) {
+            writeFound(out, excerpts.streamOffset() + 1, viewed, 0, viewed.length);
+            return;
+        }
         LookupBatch.Result result = lookups.read(slots[key]);
+        if (view != null && result == LookupBatch.Result.FOUND) {
+            view.remember(slots[key], ByteBuffer.wrap(lookups.buffer(), lookups.valueStart(), lookups.valueLength()));
+        }
         long position = lookups.streamOffset() + 1;
         switch (result) {
             case FOUND -> writeValue(out, position, lookups.buffer(), lookups.valueStart(), lookups.valueLength());
@@ -182,7 +193,7 @@ final class BatchRead {
         if (view == null) {
             writeFound(out, position, bytes, start, length);
         } else {
-            byte[] viewed = view.apply(ByteBuffer.wrap(bytes, start, length));
+            byte[] viewed = view.of(ByteBuffer.wrap(bytes, start, length));
             writeFound(out, position, viewed, 0, viewed.length);
         }
     }

@@ -5,6 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.store.ExcerptTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,6 +32,7 @@ public final class ReadService implements GetService {
     private final ReadMeters meters;
     private final Quotas quotas = new Quotas();
     private final Residency residency = new Residency();
+    private final ExcerptTable excerptTable = new ExcerptTable();
     private final WaitingReads waiting;
     private final FastThreadLocal<BatchRead> reads;
     private final AtomicLong asideBytes = new AtomicLong();
@@ -52,7 +54,7 @@ public final class ReadService implements GetService {
         reads = new FastThreadLocal<>() {
             @Override
             protected BatchRead initialValue() {
-                return new BatchRead(catalog, loop);
+                return new BatchRead(catalog, loop, excerptTable);
             }
         };
     }

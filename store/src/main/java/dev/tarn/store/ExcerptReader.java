@@ -1,0 +1,186 @@
+package dev.tarn.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.tarn.protocol.batch.Crc;
+import dev.tarn.protocol.batch.EntryLayout;
+import dev.tarn.protocol.batch.LittleEndian;
+import dev.tarn.store.Probe.Stop;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads parts of a {@link LookupBatch}'s large values without touching the rest. An entry has one checksum, so the
+ * first read takes it whole, and then {@link #remember}s a checksum of the excerpt: the entry's header and key, the
+ * value's first bytes, and one range of the value.
+ *
+ * <p>A later read counts only if the entry's own checksum field and the excerpt's checksum are both as remembered. So
+ * an overwritten or damaged entry is read whole again, and nothing ever has to be forgotten.
+ */
+public final class ExcerptReader {
+    /** A smaller entry is read whole as quickly. */
+    private static final int MIN_ENTRY_BYTES = 2048;
+
+    private static final int MAX_RANGE_BYTES = 256 << 10;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int TOUCH_BYTES = 1088;
+    // A place is headBytes:16 rangeStart:28 rangeBytes:20, counted from the entry's start.
+    private static final int HEAD_SHIFT = 48;
+    private static final int START_SHIFT = 20;
+
+    private final LookupBatch batch;
+    private final ExcerptTable table;
+    /** For each key a place, or 0, then the entry's checksum above the excerpt's. */
+    private long[] remembered = {};
+
+    private byte[] buffer = {};
+    private long purpose;
+    private int valueStart;
+    private int valueEnd;
+    private long streamOffset;
+
+    /** Keeps the compiler from dropping the loads that stand in for prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
+    public ExcerptReader(LookupBatch batch, ExcerptTable table) {
+        this.batch = batch;
+        this.table = table;
+    }
+
+    /**
+     * Follows {@link LookupBatch#touch}, for a batch of so many keys.
+     *
+     * @param purpose a hash of all that decides which excerpt of a given value is wanted
+     */
+    public void prepare(int keys, long purpose) {
+        this.purpose = purpose;
+        if (remembered.length < 2 * keys) {
+            remembered = new long[2 * keys];
+        }
+        for (int key = 0; key < keys; key++) {
+            if (isLarge(key)) {
+                table.get(tag(key), remembered, 2 * key);
+            } else {
+                remembered[2 * key] = 0;
+            }
+        }
+        long sum = 0;
+        try {
+            for (int key = 0; key < keys; key++) {
+                sum += isKnown(key) ? touchRange(batch.probe(key), remembered[2 * key]) : 0;
+            }
+            Mapping.raisePendingFault();
+        } catch (IllegalStateException | InternalError _) {
+            // The key that is affected fails again when it is read.
+        }
+        touched = sum;
+    }
+
+    /** Whether the key's value is worth an excerpt. */
+    public boolean isLarge(int key) {
+        return batch.locatedBytes(key) >= MIN_ENTRY_BYTES;
+    }
+
+    /** If true, the key has a value, and {@link #excerpt} is its. If false, read the key from the batch. */
+    public boolean read(int key) {
+        if (!isKnown(key)) {
+            return false;
+        }
+        Probe probe = batch.probe(key);
+        long checksums = remembered[2 * key + 1];
+        if (!copy(probe, remembered[2 * key]) || checksums(buffer, Crc.of(buffer, 0, valueEnd)) != checksums) {
+            return false;
+        }
+        boolean inStream = probe.stop == Stop.STREAM_ENTRY;
+        int keyStart = (inStream ? StreamLayout.ENTRY : EntryLayout.BASE).headerBytes();
+        valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
+        streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
+        return (!inStream || streamOffset >= probe.cut)
+                && Arrays.equals(
+                        buffer,
+                        keyStart,
+                        valueStart,
+                        probe.keyBytes(),
+                        probe.keyStart,
+                        probe.keyStart + probe.keyLength);
+    }
+
+    /** The value's first bytes, then its range. Valid until the next read. */
+    public ByteBuffer excerpt() {
+        return ByteBuffer.wrap(buffer, valueStart, valueEnd - valueStart);
+    }
+
+    /** As {@link LookupBatch#streamOffset}. */
+    public long streamOffset() {
+        return streamOffset;
+    }
+
+    /** Notes the excerpt of the value that the batch has just found: its first bytes, and {@code [start, end)}. */
+    public void remember(int key, int firstBytes, int start, int end) {
+        int rangeBytes = end - start;
+        if (rangeBytes > Math.min(batch.valueLength() / 2, MAX_RANGE_BYTES)) {
+            return;
+        }
+        int headBytes = batch.valueStart() + firstBytes;
+        int rangeStart = batch.valueStart() + start;
+        CRC32C crc = new CRC32C();
+        crc.update(batch.buffer(), 0, headBytes);
+        crc.update(batch.buffer(), rangeStart, rangeBytes);
+        long place = (long) headBytes << HEAD_SHIFT | (long) rangeStart << START_SHIFT | rangeBytes;
+        table.put(tag(key), place, checksums(batch.buffer(), (int) crc.getValue()));
+    }
+
+    private long tag(int key) {
+        return batch.probe(key).hash() ^ purpose;
+    }
+
+    /** A shorter entry may have replaced the one that is remembered. */
+    private boolean isKnown(int key) {
+        long place = remembered[2 * key];
+        return place != 0 && rangeStart(place) + rangeBytes(place) <= batch.locatedBytes(key);
+    }
+
+    private boolean copy(Probe probe, long place) {
+        int headBytes = (int) (place >>> HEAD_SHIFT);
+        valueEnd = headBytes + rangeBytes(place);
+        if (buffer.length < valueEnd) {
+            buffer = new byte[valueEnd];
+        }
+        // A copy from a file that was cut short fails late. It must not leave the last excerpt looking valid.
+        EntryLayout.invalidate(buffer, 0);
+        try {
+            probe.mapping().copy(probe.position, buffer, 0, headBytes);
+            probe.mapping().copy(probe.position + rangeStart(place), buffer, headBytes, rangeBytes(place));
+            Mapping.raisePendingFault();
+            return true;
+        } catch (IllegalStateException | InternalError _) {
+            return false;
+        }
+    }
+
+    private static long touchRange(Probe probe, long place) {
+        MemorySegment memory = probe.mapping().memory();
+        long start = probe.position + rangeStart(place);
+        int length = Math.min(rangeBytes(place), TOUCH_BYTES);
+        long sum = 0;
+        for (int at = 0; at < length; at += CACHE_LINE_BYTES) {
+            sum += memory.get(JAVA_BYTE, start + at);
+        }
+        return sum;
+    }
+
+    private static long checksums(byte[] entry, int ofExcerpt) {
+        return (long) LittleEndian.getInt(entry, 0) << Integer.SIZE | Integer.toUnsignedLong(ofExcerpt);
+    }
+
+    private static int rangeStart(long place) {
+        return (int) ((place & ((1L << HEAD_SHIFT) - 1)) >>> START_SHIFT);
+    }
+
+    private static int rangeBytes(long place) {
+        return (int) place & ((1 << START_SHIFT) - 1);
+    }
+}

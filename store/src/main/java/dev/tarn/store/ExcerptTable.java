@@ -1,0 +1,46 @@
+package dev.tarn.store;
+
+import static java.lang.Math.unsignedMultiplyHigh;
+
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+
+/**
+ * What the {@link ExcerptReader}s of a server have learned: two words for each tag, until another tag takes the slot.
+ * Threads share it without locks. A slot's first word is its tag XOR the other two, so a torn slot matches no tag.
+ */
+public final class ExcerptTable {
+    private static final int SLOT_WORDS = 3;
+    private static final int MAX_SLOTS = 1 << 21;
+    private static final int HEAP_SHARE = 16;
+    /** The high bits of a key's hash choose its partition, so the keys of one server don't spread over them. */
+    private static final long SCATTER = 0x9E3779B97F4A7C15L;
+
+    private final int slots =
+            (int) Math.min(MAX_SLOTS, Runtime.getRuntime().maxMemory() / HEAP_SHARE / (SLOT_WORDS * Long.BYTES));
+    /** A server that is never asked for a part of a large value spends nothing on it. */
+    private final Supplier<long[]> words = Suppliers.memoize(() -> new long[slots * SLOT_WORDS]);
+
+    /** Copies a tag's words to {@code target[at]} and the next, or zeros if it has none. */
+    void get(long tag, long[] target, int at) {
+        long[] table = words.get();
+        int slot = slotOf(tag);
+        long first = table[slot + 1];
+        long second = table[slot + 2];
+        boolean found = (table[slot] ^ first ^ second) == tag;
+        target[at] = found ? first : 0;
+        target[at + 1] = found ? second : 0;
+    }
+
+    void put(long tag, long first, long second) {
+        long[] table = words.get();
+        int slot = slotOf(tag);
+        table[slot] = tag ^ first ^ second;
+        table[slot + 1] = first;
+        table[slot + 2] = second;
+    }
+
+    private int slotOf(long tag) {
+        return (int) unsignedMultiplyHigh(tag * SCATTER, slots) * SLOT_WORDS;
+    }
+}
