@@ -190,7 +190,7 @@ public final class Load {
             if (failure != null) {
                 window.countUnanswered(window.failedReads);
                 window.noteFailure(failure);
-            } else if (target.holdsCorpus() && !checker.isRight(numbers, answer)) {
+            } else if (!(target.holdsCorpus() ? checker.isRight(numbers, answer) : target.isRight(numbers, answer))) {
                 window.countUnanswered(window.wrongReads);
             } else {
                 Window.recordSince(window.readMicros, dueNanos);

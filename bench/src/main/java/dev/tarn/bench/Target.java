@@ -14,8 +14,12 @@ public interface Target {
     /** The CPU time that the store's serving processes have used; 0 if they run elsewhere. */
     long serverCpuNanos();
 
-    /** If not, its answers aren't checked. */
+    /** If not, {@link #isRight} checks its answers. */
     default boolean holdsCorpus() {
+        return true;
+    }
+
+    default boolean isRight(long[] numbers, Answer answer) {
         return true;
     }
 

@@ -11,6 +11,7 @@ import dev.tarn.client.WriteResult;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.get.View;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -18,10 +19,12 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A dataset of opaque bytes, read from one region through several Java clients. */
+/** A dataset, read from one region through several Java clients. */
 public final class TarnTarget implements Target, AutoCloseable {
     private static final int PUSH_TASKS = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
     private static final long TASK_BUFFER_BYTES = 128 << 20;
@@ -38,15 +41,17 @@ public final class TarnTarget implements Target, AutoCloseable {
         this.servers = servers;
         client = TarnClient.connect(cluster, region);
         dataset = client.raw(name);
-        readers = Stream.generate(() -> new ClientReader(TarnClient.connect(cluster, region)))
+        readers = Stream.generate(() -> new ClientReader(TarnClient.connect(cluster, region), null))
                 .limit(clients)
                 .toList();
     }
 
     public void create(int partitions) {
-        DatasetSpec spec =
-                DatasetSpec.newBuilder().setName(name).setPartitions(partitions).build();
-        await(client.admin().createDataset(spec, null));
+        create(DatasetSpec.newBuilder().setPartitions(partitions), null);
+    }
+
+    void create(DatasetSpec.Builder spec, @Nullable String schema) {
+        await(client.admin().createDataset(spec.setName(name).build(), schema));
     }
 
     boolean exists() {
@@ -55,13 +60,17 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** Pushes every key with the given tag, and returns once it is served. */
     public PushResult push(Corpus corpus, long tag) {
+        return push(corpus.keys(), number -> corpus.value(number, tag));
+    }
+
+    public PushResult push(int keys, LongFunction<byte[]> values) {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
                 .mapToObj(task -> {
                     TaskWriter writer = job.newTask(TASK_BUFFER_BYTES);
-                    for (long number = task; number < corpus.keys(); number += PUSH_TASKS) {
-                        writer.put(Corpus.key(number), corpus.value(number, tag));
+                    for (long number = task; number < keys; number += PUSH_TASKS) {
+                        writer.put(Corpus.key(number), values.apply(number));
                     }
                     return await(writer.finish());
                 })
@@ -80,6 +89,13 @@ public final class TarnTarget implements Target, AutoCloseable {
     @Override
     public List<? extends Reader> readers() {
         return readers;
+    }
+
+    /** The same clients, asking for a view in place of each value. */
+    public List<? extends Reader> readers(View view) {
+        return readers.stream()
+                .map(reader -> new ClientReader(reader.own, view))
+                .toList();
     }
 
     @Override
@@ -101,16 +117,18 @@ public final class TarnTarget implements Target, AutoCloseable {
     private final class ClientReader implements Reader {
         private final TarnClient own;
         private final RawDataset source;
+        private final @Nullable View view;
         private ReadOptions options = ReadOptions.DEFAULT;
 
-        ClientReader(TarnClient own) {
+        ClientReader(TarnClient own, @Nullable View view) {
+            this.view = view;
             this.own = own;
             this.source = own.raw(name);
         }
 
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
-            return source.getAllAsync(keys, options)
+            return source.getAllAsync(unused -> keys, view, options)
                     .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
         }
 

@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
         description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
         subcommands = {
             PeersCommand.class,
+            GatewayBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,
@@ -50,15 +51,20 @@ final class BenchCommand extends Subcommand {
             measure(workload, cluster(), region(), List.of());
             return;
         }
-        Layout layout = checkUsage(() -> Layout.onFreePorts(servers));
-        LocalCluster local = LocalCluster.create(Files.createTempDirectory("tarn-bench"), layout);
-        local.tieToThisProcess();
-        Runtime.getRuntime().addShutdownHook(new Thread(local::destroy));
-        local.up();
+        LocalCluster local = throwawayCluster(checkUsage(() -> Layout.onFreePorts(servers)));
         String region = Layout.REGIONS.getFirst();
         List<LocalNode> readFrom =
                 local.nodes(node -> node.role() == Role.SERVER && node.region().equals(region));
         measure(workload, local.config(), region, readFrom);
+    }
+
+    /** A running cluster that is destroyed when this process ends. */
+    static LocalCluster throwawayCluster(Layout layout) throws IOException {
+        LocalCluster local = LocalCluster.create(Files.createTempDirectory("tarn-bench"), layout);
+        local.tieToThisProcess();
+        Runtime.getRuntime().addShutdownHook(new Thread(local::destroy));
+        local.up();
+        return local;
     }
 
     private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom) {

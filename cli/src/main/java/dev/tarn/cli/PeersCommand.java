@@ -37,7 +37,7 @@ final class PeersCommand extends Subcommand {
         List<Peers.Result> results = new ArrayList<>();
         for (Shape shape : shapes) {
             if (Peers.fitsThisMachine(shape)) {
-                results.add(Peers.compare(shape, seed, server, this::note));
+                results.addAll(Peers.compare(shape, seed, server, this::note));
             } else {
                 note("Skipping " + shape.name() + ": this machine has too few cores for it");
             }

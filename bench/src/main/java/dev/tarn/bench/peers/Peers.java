@@ -1,9 +1,11 @@
 package dev.tarn.bench.peers;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
+import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
@@ -64,7 +66,7 @@ public final class Peers {
         return Cores.allowed().size() >= Cores.neededFor(shape);
     }
 
-    public static Result compare(Shape shape, long seed, Path valkeyServer, Consumer<String> progress)
+    public static List<Result> compare(Shape shape, long seed, Path valkeyServer, Consumer<String> progress)
             throws IOException, InterruptedException {
         List<Integer> all = Cores.allowed();
         Peers peers = new Peers(shape, seed, Cores.divide(all, shape), progress);
@@ -73,18 +75,36 @@ public final class Peers {
             Cores.pinThisProcess(peers.cores.load());
             WindowReport valkey = peers.measureValkey(valkeyServer, dir);
             Peak tarn = peers.measureTarn(dir);
-            long keysPerSecond = tarn.window().keysPerSecond();
-            return new Result(
-                    shape.name(),
-                    keysPerSecond / shape.servers(),
-                    valkey.keysPerSecond() / shape.servers(),
-                    Math.round(keysPerSecond / (shape.servers() + tarn.supportCores())),
-                    tarn.window(),
-                    valkey);
+            List<Result> results = Lists.newArrayList(peers.result(tarn, valkey));
+            if (shape.scores()) {
+                Peers apart = new Peers(shape.embeddingsAlone(), seed, peers.cores, progress);
+                results.add(apart.result(tarn, apart.measureValkey(valkeyServer, dir)));
+            }
+            return results;
         } finally {
             Cores.pinThisProcess(all);
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private Result result(Peak tarn, WindowReport valkey) {
+        long keysPerSecond = tarn.window().keysPerSecond();
+        return new Result(
+                shape.name(),
+                keysPerSecond / shape.servers(),
+                valkey.keysPerSecond() / shape.servers(),
+                Math.round(keysPerSecond / (shape.servers() + tarn.supportCores())),
+                tarn.window(),
+                valkey);
+    }
+
+    private Target fill(TarnTarget target) {
+        if (shape.scores()) {
+            return new ScoreTarget(target, workload);
+        }
+        target.create(workload.partitions());
+        target.push(new Corpus(workload), 1);
+        return target;
     }
 
     private Peak measureTarn(Path dir) {
@@ -92,12 +112,11 @@ public final class Peers {
         try (PinnedCluster cluster = new PinnedCluster(dir, cores);
                 TarnTarget target =
                         new TarnTarget(cluster.start(), PinnedCluster.REGION, "peers", clients(), cluster.measured())) {
-            target.create(workload.partitions());
-            target.push(new Corpus(workload), 1);
+            Target filled = fill(target);
             long startNanos = System.nanoTime();
             long cpuBefore = Cpu.nanosOf(cluster.support());
             WindowReport peak =
-                    new RateSearch(workload, target, cluster::keysReadElsewhere, progress).peak(startRate());
+                    new RateSearch(workload, filled, cluster::keysReadElsewhere, progress).peak(startRate());
             return new Peak(
                     peak, (Cpu.nanosOf(cluster.support()) - cpuBefore) / (double) (System.nanoTime() - startNanos));
         }

@@ -13,7 +13,8 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             new Shape("100x1KB", 1, 100, 1024, 1_000_000),
             new Shape("cluster-100x1KB", 12, 100, 1024, 1_000_000),
             new Shape("1x1KB", 1, 1, 1024, 1_000_000),
-            new Shape("10x15KB", 1, 10, 15 * 1024, 100_000));
+            new Shape("10x15KB", 1, 10, 15 * 1024, 100_000),
+            new Shape("score-100x15KB", 1, 100, 15 * 1024, 100_000));
 
     private static final double SKEW = 0.99;
     private static final int SESSION_READS = 100;
@@ -27,6 +28,16 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                         ErrorCode.INVALID,
                         "There is no shape " + name + "; the shapes are "
                                 + ALL.stream().map(Shape::name).toList()));
+    }
+
+    /** Whether Tarn's servers score an embedding in each value, while Valkey's return the values. */
+    boolean scores() {
+        return name.startsWith("score-");
+    }
+
+    /** Valkey's best layout for scoring: each embedding under a key of its own. */
+    Shape embeddingsAlone() {
+        return new Shape("score-100x1KB", servers, batchKeys, ScoreTarget.DIMENSIONS * Float.BYTES, keys);
     }
 
     Workload workload(long seed) {

@@ -1,0 +1,98 @@
+package dev.tarn.bench.gateway;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.io.ByteStreams;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A bare connection to a gateway, so that what is timed is the gateway and not a client library. It reads each answer
+ * to its end, and counts the bytes of its values without parsing them.
+ */
+final class Caller implements Closeable {
+    private static final String CONTENT_LENGTH = "content-length:";
+
+    private final Socket socket;
+    private final InputStream in;
+    private final byte[] scratch = new byte[256 << 10];
+
+    Caller(NodeConfig gateway, int port) throws IOException {
+        socket = new Socket(gateway.host(), port);
+        socket.setTcpNoDelay(true);
+        in = new BufferedInputStream(socket.getInputStream(), 64 << 10);
+    }
+
+    long httpGet(String dataset, List<String> keys) throws IOException {
+        String body = keys.stream().collect(joining("\",\"", "{\"keys\":[\"", "\"]}"));
+        send("POST /v1/datasets/" + dataset + "/get HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length()
+                + "\r\n\r\n" + body);
+        expect("HTTP/1.1 200");
+        int length = 0;
+        for (String header = readLine(); !header.isEmpty(); header = readLine()) {
+            if (header.toLowerCase(Locale.ROOT).startsWith(CONTENT_LENGTH)) {
+                length = Integer.parseInt(
+                        header.substring(CONTENT_LENGTH.length()).trim());
+            }
+        }
+        return discard(length);
+    }
+
+    long redisGet(String dataset, List<String> keys) throws IOException {
+        StringBuilder command = new StringBuilder("*" + (keys.size() + 1) + "\r\n$4\r\nMGET\r\n");
+        keys.forEach(key ->
+                command.append("$" + (dataset.length() + 1 + key.length()) + "\r\n" + dataset + ":" + key + "\r\n"));
+        send(command.toString());
+        long bytes = 0;
+        for (int left = Integer.parseInt(expect("*")); left > 0; left--) {
+            int length = Integer.parseInt(expect("$"));
+            if (length >= 0) {
+                bytes += discard(length + 2) - 2;
+            }
+        }
+        return bytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void send(String request) throws IOException {
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+    }
+
+    /** The rest of a line. */
+    private String expect(String start) throws IOException {
+        String line = readLine();
+        if (!line.startsWith(start)) {
+            throw new IOException("The gateway answered: " + line);
+        }
+        return line.substring(start.length());
+    }
+
+    private String readLine() throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int next = in.read(); next != '\n'; next = in.read()) {
+            if (next < 0) {
+                throw new IOException("The gateway closed the connection");
+            }
+            line.append((char) next);
+        }
+        return line.toString().stripTrailing();
+    }
+
+    private long discard(int length) throws IOException {
+        for (int left = length; left > 0; left -= scratch.length) {
+            ByteStreams.readFully(in, scratch, 0, Math.min(left, scratch.length));
+        }
+        return length;
+    }
+}

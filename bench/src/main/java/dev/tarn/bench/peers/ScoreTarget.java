@@ -1,0 +1,76 @@
+package dev.tarn.bench.peers;
+
+import dev.tarn.bench.RecordCorpus;
+import dev.tarn.bench.Target;
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.Workload;
+import dev.tarn.protocol.get.View;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Tarn holding records, whose servers score each key's embedding where a plain read would fetch the record. */
+final class ScoreTarget implements Target {
+    static final int DIMENSIONS = 256;
+
+    private static final double TOLERANCE = 1e-4;
+
+    private final TarnTarget tarn;
+    private final RecordCorpus records;
+    private final List<? extends Reader> readers;
+    private final double[] scores;
+
+    /** Creates and fills the dataset. */
+    ScoreTarget(TarnTarget tarn, Workload workload) {
+        this.tarn = tarn;
+        records = new RecordCorpus(workload.valueBytes().max(), DIMENSIONS, workload.seed());
+        records.load(tarn, workload.keys());
+        float[] query = records.embedding(-1);
+        readers = tarn.readers(new View.Score("embedding", View.Metric.DOT, query));
+        scores = new double[workload.keys()];
+        Arrays.setAll(scores, number -> dot(records.embedding(number), query));
+    }
+
+    @Override
+    public List<? extends Reader> readers() {
+        return readers;
+    }
+
+    /** Writes a whole new record, from the number and tag that head a corpus value. */
+    @Override
+    public CompletableFuture<?> write(byte[] key, byte[] value) {
+        ByteBuffer header = ByteBuffer.wrap(value);
+        return tarn.write(key, records.value(header.getLong(), header.getLong()));
+    }
+
+    @Override
+    public long serverCpuNanos() {
+        return tarn.serverCpuNanos();
+    }
+
+    @Override
+    public boolean holdsCorpus() {
+        return false;
+    }
+
+    @Override
+    public boolean isRight(long[] numbers, Answer answer) {
+        for (int i = 0; i < numbers.length; i++) {
+            byte[] score = answer.values().get(i);
+            if (score == null
+                    || !(Math.abs(ByteBuffer.wrap(score).getFloat() - scores[(int) numbers[i]]) < TOLERANCE)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static double dot(float[] a, float[] b) {
+        double sum = 0;
+        for (int i = 0; i < a.length; i++) {
+            sum += (double) a[i] * b[i];
+        }
+        return sum;
+    }
+}
