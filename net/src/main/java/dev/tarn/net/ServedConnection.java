@@ -24,12 +24,18 @@ final class ServedConnection extends Frames.Reader {
     private static final int STALL_LIMIT_S = 30;
 
     private static final int MAX_UNSENT_BYTES = 32 << 20;
+    /** Replies are sent while they are still in the processor's cache. */
+    private static final int FLUSH_BYTES = 400 << 10;
+
+    private static final Reply SHED =
+            Frames.toReply(new TarnException(ErrorCode.OVERLOADED, "The server has more reads than it can finish"));
 
     private final String clusterId;
     private final CallHandler calls;
     private final GetService gets;
     private boolean greeted;
     private boolean reading;
+    private int unflushedBytes;
     private @Nullable Future<?> stallTimer;
 
     ServedConnection(String clusterId, CallHandler calls, GetService gets) {
@@ -51,6 +57,7 @@ final class ServedConnection extends Frames.Reader {
             setStalled(context, false);
             return;
         }
+        boolean first = !reading;
         reading = true;
         Exchange exchange = new Exchange(context, id);
         try {
@@ -58,7 +65,14 @@ final class ServedConnection extends Frames.Reader {
                 throw new TarnException(ErrorCode.OVERLOADED, "Too many replies are waiting to be read");
             }
             switch (type) {
-                case Frames.GET -> gets.serve(body, exchange);
+                case Frames.GET -> {
+                    // A connection's first request always passes, so that busy ones can't starve a quiet one.
+                    if (Shedder.ofThisLoop().admit(context.executor(), System.nanoTime()) || first) {
+                        gets.serve(body, exchange);
+                    } else {
+                        exchange.send(SHED);
+                    }
+                }
                 case Frames.CALL ->
                     calls.handle(Frames.parse(Call.parser(), body)).whenComplete(exchange::answer);
                 default -> throw new TarnException(ErrorCode.INVALID, "Unknown frame type " + type);
@@ -73,6 +87,7 @@ final class ServedConnection extends Frames.Reader {
         // The decoder's own version would go on reading from a peer that doesn't read its replies.
         discardSomeReadBytes();
         reading = false;
+        unflushedBytes = 0;
         context.flush();
     }
 
@@ -164,7 +179,12 @@ final class ServedConnection extends Frames.Reader {
 
         private void send(ByteBuf frame) {
             if (context.executor().inEventLoop() && reading) {
+                unflushedBytes += frame.readableBytes();
                 context.write(frame, context.voidPromise());
+                if (unflushedBytes > FLUSH_BYTES) {
+                    unflushedBytes = 0;
+                    context.flush();
+                }
             } else {
                 context.writeAndFlush(frame, context.voidPromise());
             }

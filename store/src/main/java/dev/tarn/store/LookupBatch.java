@@ -1,11 +1,8 @@
 package dev.tarn.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +28,14 @@ public final class LookupBatch {
         CLOSED
     }
 
-    private static final int CACHE_LINE_BYTES = 64;
     /** Past this much of an entry, the processor's own prefetcher has caught on. */
-    private static final int TOUCH_BYTES = 320;
+    private static final int TOUCH_BYTES = 1100;
+    /** More would push the first ones out of the cache again. */
+    private static final int TOUCH_KEYS = 500;
 
     private static final int KEPT_BUFFER_BYTES = 1 << 20;
 
+    private final Prefetcher prefetcher = new Prefetcher();
     private Probe[] probes = {};
     private int count;
     private byte[] buffer = {};
@@ -84,19 +83,20 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
-        long sum = 0;
-        try {
-            for (int i = 0; i < count; i++) {
-                sum += probes[i].touchStreamIndex();
+        if (count > 1 && prefetcher.begin()) {
+            long sum = 0;
+            try {
+                for (int i = 0; i < count; i++) {
+                    sum += probes[i].touchStreamIndex();
+                }
+                for (int i = 0; i < count; i++) {
+                    probes[i].prefetchBaseSlot(prefetcher);
+                }
+            } finally {
+                prefetcher.finish();
             }
-            for (int i = 0; i < count; i++) {
-                sum += probes[i].touchBaseIndex();
-            }
-            Mapping.raisePendingFault();
-        } catch (IllegalStateException | InternalError _) {
-            // The key that is affected fails again below.
+            touched = sum;
         }
-        touched = sum;
         for (int i = 0; i < count; i++) {
             start(probes[i]);
         }
@@ -104,26 +104,18 @@ public final class LookupBatch {
 
     /** Pulls the start of each located entry into the processor's cache. Waits for the disk if one is cold. */
     public void touch() {
-        long sum = 0;
-        try {
-            // One load a key comes first, so that the page walks overlap too.
-            for (int i = 0; i < count; i++) {
-                Probe probe = probes[i];
-                if (probe.atEntry()) {
-                    sum += probe.mapping().memory().get(JAVA_BYTE, probe.position);
+        if (count > 1 && prefetcher.begin()) {
+            try {
+                for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
+                    Probe probe = probes[i];
+                    if (probe.atEntry()) {
+                        prefetcher.add(probe.mapping(), probe.position, Math.min(probe.size, TOUCH_BYTES));
+                    }
                 }
+            } finally {
+                prefetcher.finish();
             }
-            for (int i = 0; i < count; i++) {
-                Probe probe = probes[i];
-                if (probe.atEntry()) {
-                    sum += touch(probe.mapping().memory(), probe.position, Math.min(probe.size, TOUCH_BYTES));
-                }
-            }
-            Mapping.raisePendingFault();
-        } catch (IllegalStateException | InternalError _) {
-            // The key that is affected fails again when it is read.
         }
-        touched = sum;
     }
 
     /** About how many bytes reading a located key will touch; 0 if the indexes have settled it. */
@@ -205,14 +197,6 @@ public final class LookupBatch {
 
     Probe probe(int key) {
         return probes[key];
-    }
-
-    private static long touch(MemorySegment memory, long position, int length) {
-        long sum = memory.get(JAVA_BYTE, position + length - 1);
-        for (int at = 0; at < length; at += CACHE_LINE_BYTES) {
-            sum += memory.get(JAVA_BYTE, position + at);
-        }
-        return sum;
     }
 
     private static void start(Probe probe) {

@@ -22,6 +22,8 @@ import java.nio.file.Path;
 final class Mapping implements AutoCloseable {
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
+    private static final int MADV_COLLAPSE = 25;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
     /** A multiple of every page size in use. */
     private static final int LOAD_BYTES = 128 << 10;
 
@@ -34,6 +36,7 @@ final class Mapping implements AutoCloseable {
 
     private final Arena arena;
     private final MemorySegment memory;
+    private volatile boolean closed;
 
     /** Maps {@code capacity} bytes. Those past the file's end can be read once they have been appended. */
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the mapping.
@@ -65,6 +68,13 @@ final class Mapping implements AutoCloseable {
         return memory;
     }
 
+    /** For a {@link Prefetcher}: 0 if the mapping is closed or doesn't hold the range. */
+    long addressIfOpen(long position, int length) {
+        return closed || position < 0 || length <= 0 || position > memory.byteSize() - length
+                ? 0
+                : memory.address() + position;
+    }
+
     void copy(long position, byte[] target, int start, int length) {
         MemorySegment.copy(memory, JAVA_BYTE, position, target, start, length);
     }
@@ -84,10 +94,16 @@ final class Mapping implements AutoCloseable {
         for (long at = 0; at < length; at += LOAD_BYTES) {
             memory.asSlice(at, Math.min(LOAD_BYTES, length - at)).load();
         }
+        // Huge pages, where the kernel has them for files: a random read's page walk costs as much as its data.
+        for (long at = 0; at + HUGE_PAGE_BYTES <= length; at += HUGE_PAGE_BYTES) {
+            advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+        }
     }
 
     @Override
     public void close() {
+        closed = true;
+        Prefetcher.awaitLists();
         arena.close();
     }
 

@@ -79,17 +79,13 @@ final class Probe {
 
     /** Pulls the key's first stream slot into the cache. */
     long touchStreamIndex() {
-        StreamIndex index = Objects.requireNonNull(this.index);
-        return index.touch(index.home(hash));
+        return Objects.requireNonNull(index).touch(hash);
     }
 
-    /** Pulls the key's first base slot into the cache, unless the stream seems to have the key. */
-    long touchBaseIndex() {
-        StreamIndex index = Objects.requireNonNull(this.index);
-        if (base == null || findFromCut(index, index.home(hash)) != StreamIndex.NONE) {
-            return 0;
+    void prefetchBaseSlot(Prefetcher prefetcher) {
+        if (base != null) {
+            prefetcher.add(base.index(), base.slotPosition(base.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
         }
-        return base.slots().place(base.slots().home(hash));
     }
 
     /** Starts the walk, on the stream's current index. */
@@ -124,7 +120,7 @@ final class Probe {
     }
 
     private void searchStream(StreamIndex index, int from) {
-        int found = findFromCut(index, from);
+        int found = index.mayHold(hash) ? findFromCut(index, from) : StreamIndex.NONE;
         // Asked after the search, since a trim during it may have removed the key.
         if (!streamCovers() || baseUnsealed) {
             stop = Stop.CLOSED;

@@ -77,6 +77,11 @@ record SealedBase(
         return new SealedBase(blocks, endOffset, attempts.build(), data, index, slots);
     }
 
+    /** Where a slot lies in the index file, which the slots end. */
+    long slotPosition(long slot) {
+        return index.memory().byteSize() - (slots.count() - slot) * BaseSlots.SLOT_BYTES;
+    }
+
     @Override
     public void close() {
         data.close();

@@ -31,6 +31,9 @@ final class StreamIndex {
     static final int MAX_KEYS = MAX_SLOTS / 4 * 3;
 
     private final long[] words;
+    /** Eight bits a slot, of which each key sets one. Most keys that aren't here are settled without a probe. */
+    private final long[] filter;
+
     private int keys;
 
     StreamIndex(int capacity) {
@@ -39,6 +42,7 @@ final class StreamIndex {
             slots *= 2;
         }
         words = new long[slots * SLOT_WORDS];
+        filter = new long[slots / Byte.SIZE];
     }
 
     /** The second hash of an encoded entry's key. */
@@ -64,9 +68,14 @@ final class StreamIndex {
         return (slot + SLOT_WORDS) & (words.length - 1);
     }
 
-    /** Pulls a slot into the cache. */
-    long touch(int slot) {
-        return words[slot];
+    boolean mayHold(long hash) {
+        return ((long) WORD.getAcquire(filter, filterWord(hash)) >>> (hash >>> 32) & 1) != 0;
+    }
+
+    /** Pulls the key's first slot into the cache if it may be here. It has no branch, so that misses overlap. */
+    long touch(long hash) {
+        int slot = home(hash) & -(int) (filter[filterWord(hash)] >>> (hash >>> 32) & 1);
+        return words[slot] + words[slot + LOCATION];
     }
 
     /** The first slot from {@code start} on that may hold the key, or NONE. */
@@ -115,6 +124,7 @@ final class StreamIndex {
         }
         update(slot, identity, size, offset, location);
         WORD.setRelease(words, slot, hash | 1);
+        WORD.setRelease(filter, filterWord(hash), filter[filterWord(hash)] | 1L << (hash >>> 32));
         keys++;
     }
 
@@ -151,6 +161,10 @@ final class StreamIndex {
             }
         }
         return copy;
+    }
+
+    private int filterWord(long hash) {
+        return (int) hash >>> 1 & (filter.length - 1);
     }
 
     private long word(int index) {

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Measures Tarn and then Valkey on the same cores, with the same data and the same driver. */
 public final class Peers {
-    private static final int MAX_CLIENTS_PER_SERVER = 8;
+    private static final int MAX_CLIENTS_PER_SERVER = 6;
     /** A rough cost of a read, from which the search starts at a rate well under any store's peak. */
     private static final double MESSAGE_NANOS = 30_000;
 
@@ -113,10 +113,10 @@ public final class Peers {
                 TarnTarget target =
                         new TarnTarget(cluster.start(), PinnedCluster.REGION, "peers", clients(), cluster.measured())) {
             Target filled = fill(target);
+            cluster.stopOtherServers();
             long startNanos = System.nanoTime();
             long cpuBefore = Cpu.nanosOf(cluster.support());
-            WindowReport peak =
-                    new RateSearch(workload, filled, cluster::keysReadElsewhere, progress).peak(startRate());
+            WindowReport peak = new RateSearch(workload, filled, progress).peak(startRate());
             return new Peak(
                     peak, (Cpu.nanosOf(cluster.support()) - cpuBefore) / (double) (System.nanoTime() - startNanos));
         }
@@ -127,7 +127,7 @@ public final class Peers {
         try (ValkeyTarget target = new ValkeyTarget(clients())) {
             target.start(server, cores.servers(), dir);
             target.load(new Corpus(workload));
-            return new RateSearch(workload, target, () -> 0, progress).peak(startRate());
+            return new RateSearch(workload, target, progress).peak(startRate());
         }
     }
 

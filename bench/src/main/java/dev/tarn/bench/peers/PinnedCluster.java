@@ -17,8 +17,6 @@ import java.util.stream.Stream;
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
-    private static final String KEYS_READ = "tarn_read_keys_total";
-
     private final LocalCluster cluster;
     private final List<LocalNode> measured;
 
@@ -49,13 +47,9 @@ final class PinnedCluster implements AutoCloseable {
                 || (node.role() == Role.CONTROLLER && node.region().equals(REGION)));
     }
 
-    /** Keys that the client took to another region, and so to cores that aren't counted. */
-    double keysReadElsewhere() {
-        return cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node)).stream()
-                .flatMap(node -> node.metrics().orElseThrow().lines())
-                .filter(line -> line.startsWith(KEYS_READ))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
+    /** Keeps a hedged read from being served by a core that isn't counted. The log keeps its three regions. */
+    void stopOtherServers() {
+        cluster.kill(cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node)));
     }
 
     @Override

@@ -9,38 +9,36 @@ import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 
 /** Finds the highest rate at which a store holds p99 under 5 ms, with no failed read, for a whole window. */
 final class RateSearch {
     private static final double P99_LIMIT_MS = 5;
     private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final int WARMUP_SECONDS = 8;
+    private static final int WARMUP_SECONDS = 7;
     private static final int TRIAL_SECONDS = 2;
-    private static final double GROWTH = 1.6;
-    private static final double PRECISION = 1.04;
+    private static final int CHANCES = 3;
+    private static final double GROWTH = 1.5;
+    private static final double PRECISION = 1.06;
     private static final double STEP_DOWN = 0.95;
     private static final int MAX_STEPS_DOWN = 12;
-    private static final double STRAY_SHARE = 0.001;
 
     private final Workload workload;
     private final Target target;
-    private final DoubleSupplier keysReadElsewhere;
     private final Consumer<String> progress;
-    private boolean strayed;
 
-    /** @param keysReadElsewhere counts keys that cores other than the measured ones have served */
-    RateSearch(Workload workload, Target target, DoubleSupplier keysReadElsewhere, Consumer<String> progress) {
+    RateSearch(Workload workload, Target target, Consumer<String> progress) {
         this.workload = workload;
         this.target = target;
-        this.keysReadElsewhere = keysReadElsewhere;
         this.progress = progress;
     }
 
     /** Starts from a rate, in reads a second, that any store should hold. */
     WindowReport peak(double startRate) {
         progress.accept(WindowReport.HEADING);
-        trial(startRate, WARMUP_SECONDS);
+        // Gently, since a server's compiler shares its one core.
+        for (double rate = startRate / 4; rate <= startRate; rate *= 2) {
+            trial(rate, WARMUP_SECONDS);
+        }
         double good = startRate;
         while (holdsOnce(good * GROWTH)) {
             good *= GROWTH;
@@ -63,26 +61,29 @@ final class RateSearch {
         throw new TarnException(ErrorCode.UNAVAILABLE, "No rate held p99 under 5 ms. Is the machine busy?");
     }
 
-    /** A second chance keeps one hiccup of the machine from ending the search early. */
+    /** Further chances keep a hiccup of the machine from ending the search early. */
     private boolean holdsOnce(double rate) {
-        WindowReport first = trial(rate, TRIAL_SECONDS);
-        return holds(first) || (first.p50Ms() < P99_LIMIT_MS && holds(trial(rate, TRIAL_SECONDS)));
+        for (int chance = 0; chance < CHANCES; chance++) {
+            WindowReport window = trial(rate, TRIAL_SECONDS);
+            if (holds(window) || window.p50Ms() >= P99_LIMIT_MS) {
+                return holds(window);
+            }
+        }
+        return false;
     }
 
     private WindowReport trial(double rate, int seconds) {
-        double elsewhereBefore = keysReadElsewhere.getAsDouble();
         WindowReport window = new Load(workload.at(rate, seconds), target, PATIENCE)
                 .run(List.of(), unused -> {})
                 .getFirst();
-        strayed = keysReadElsewhere.getAsDouble() - elsewhereBefore > window.keysPerSecond() * seconds * STRAY_SHARE;
-        progress.accept(window.line() + (strayed ? "  (helped by another region)" : ""));
+        progress.accept(window.line());
         if (window.wrongReads() > 0) {
             throw new TarnException(ErrorCode.CORRUPT, window.wrongReads() + " reads gave a wrong answer");
         }
         return window;
     }
 
-    private boolean holds(WindowReport window) {
-        return window.p99Ms() < P99_LIMIT_MS && window.failedReads() + window.failedWrites() == 0 && !strayed;
+    private static boolean holds(WindowReport window) {
+        return window.p99Ms() < P99_LIMIT_MS && window.failedReads() + window.failedWrites() == 0;
     }
 }
