@@ -1,6 +1,7 @@
 package dev.tarn.server.replica;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.DatasetCodec;
@@ -25,9 +26,16 @@ public final class DatasetView {
         replicas = new Replica[dataset.getSpec().getPartitions()];
         held.forEach(replica -> replicas[replica.id().partition()] = replica);
         Map<Long, Freshness> before = previous == null ? Map.of() : previous.knownCurrent;
-        dataset.getVersionsList()
-                .forEach(version -> knownCurrent.put(
-                        version.getNumber(), before.getOrDefault(version.getNumber(), new Freshness())));
+        for (Version version : dataset.getVersionsList()) {
+            Freshness known = before.get(version.getNumber());
+            if (known == null) {
+                known = new Freshness();
+                // While an earlier version was still current, none had replaced this one.
+                known.advanceTo(
+                        previous == null ? Freshness.NEVER : previous.controlFreshAsOfMs(previous.currentVersion));
+            }
+            knownCurrent.put(version.getNumber(), known);
+        }
     }
 
     public Dataset dataset() {
