@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 
 /** An SVG chart over a run's time, with a numbered line for each fault. Its scale is logarithmic. */
 final class Chart {
-    private static final int LEFT = 56;
+    private static final int LEFT = 68;
     private static final int WIDTH = 1000;
     private static final int TOP = 34;
     private static final int HEIGHT = 120;
