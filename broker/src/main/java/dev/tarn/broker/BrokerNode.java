@@ -116,6 +116,7 @@ public final class BrokerNode implements AutoCloseable {
         }
         started.startBroker();
         serving = true;
+        files.deleteStrays();
 
         if (layout.voters().contains(node)) {
             awaitVote(started.directoryId());

@@ -12,6 +12,9 @@ import kafka.server.KafkaConfig;
 /** Kafka's configuration for one log node. */
 final class BrokerSettings {
     static final String QUORUM_LISTENER = "QUORUM";
+    /** Kafka fails to open an index that was left at a larger size. */
+    static final int INDEX_BYTES = 1 << 20;
+
     private static final String BROKER_LISTENER = "BROKER";
 
     private final Properties settings = new Properties();
@@ -105,7 +108,7 @@ final class BrokerSettings {
         set("socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("replica.socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("max.incremental.fetch.session.cache.slots", 10_000);
-        set("log.index.size.max.bytes", 1 << 20);
+        set("log.index.size.max.bytes", INDEX_BYTES);
         set("log.retention.check.interval.ms", 10_000);
         set("log.segment.delete.delay.ms", 10_000);
         // No topic is compacted, and the cleaner would take 128 MiB of heap.

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -151,6 +153,15 @@ final class KafkaFiles {
         }
     }
 
+    /** Kafka sets aside, and then keeps for ever, the partitions of topics that were deleted while it was down. */
+    void deleteStrays() throws IOException {
+        try (DirectoryStream<Path> strays = Files.newDirectoryStream(dir(), "*" + LogFileUtils.STRAY_DIR_SUFFIX)) {
+            for (Path stray : strays) {
+                Utils.delete(stray.toFile());
+            }
+        }
+    }
+
     private LogManager logManager(KafkaScheduler scheduler, LogDirFailureChannel failures) throws IOException {
         // None of its periodic tasks is started.
         int never = Integer.MAX_VALUE;
@@ -158,7 +169,7 @@ final class KafkaFiles {
                 List.of(dir().toFile()),
                 List.of(),
                 resource -> new Properties(),
-                new LogConfig(Map.of()),
+                new LogConfig(Map.of(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, BrokerSettings.INDEX_BYTES)),
                 new CleanerConfig(false),
                 Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
                 never,
