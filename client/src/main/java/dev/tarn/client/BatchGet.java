@@ -123,6 +123,7 @@ final class BatchGet {
         if (reply.currentVersion() > newestVersion) {
             newestVersion = reply.currentVersion();
             route.newestVersion.accumulateAndGet(newestVersion, Math::max);
+            sessionAhead |= isSessionAhead();
             moveTo(newestVersion);
         } else if (origin == read
                 && reply.lagMs() > BAD_LAG_MS
