@@ -61,7 +61,7 @@ final class ChaosCommand extends Subcommand {
                 port == null ? Layout.onFreePorts(Layout.DEFAULT_SERVERS) : new Layout(Layout.DEFAULT_SERVERS, port));
         Path folder = dir == null ? Files.createTempDirectory("tarn-chaos") : dir.toAbsolutePath();
         note("Seed " + seed + ". Reports go to " + folder);
-        try (Chaos chaos = new Chaos(new Chaos.Settings(folder, seed, brief), () -> layout, this::note)) {
+        try (Chaos chaos = new Chaos(new Chaos.Settings(folder, seed, brief), layout, this::note)) {
             runAll(chaos, scenarios);
         }
     }

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs scenarios one after another. They share a cluster until one fails, and the next then gets a new one. */
@@ -23,13 +22,13 @@ public final class Chaos implements AutoCloseable {
     public record Settings(Path dir, long seed, boolean brief) {}
 
     private final Settings settings;
-    private final Supplier<Layout> layouts;
+    private final Layout layout;
     private final Consumer<String> progress;
     private @Nullable Testbed bed;
 
-    public Chaos(Settings settings, Supplier<Layout> layouts, Consumer<String> progress) {
+    public Chaos(Settings settings, Layout layout, Consumer<String> progress) {
         this.settings = settings;
-        this.layouts = layouts;
+        this.layout = layout;
         this.progress = progress;
     }
 
@@ -37,7 +36,7 @@ public final class Chaos implements AutoCloseable {
         try {
             if (bed == null) {
                 Path dir = Files.createTempDirectory(Files.createDirectories(settings.dir()), "cluster");
-                bed = new Testbed(dir, layouts.get());
+                bed = new Testbed(dir, layout);
             }
             Outcome outcome = runOn(bed, scenario);
             if (outcome.status() == Outcome.Status.FAILED) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.condition.OS;
 class ScenariosIT {
     private static final int CORES_PER_CLUSTER = 8;
     private static final int MOST_CLUSTERS = 4;
+    private static final int PORTS_PER_CLUSTER = 100;
     private static final Chaos.Settings SETTINGS = new Chaos.Settings(Path.of("target", "clusters", "chaos"), 1, true);
 
     private record Job(Scenario scenario, CompletableFuture<Outcome> outcome) {}
@@ -33,16 +34,18 @@ class ScenariosIT {
                 .toList();
         Queue<Job> waiting = new ConcurrentLinkedQueue<>(jobs);
         int clusters = Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER, 1, MOST_CLUSTERS);
+        int firstPort = Layout.onFreePorts(Layout.DEFAULT_SERVERS).firstPort();
         for (int i = 0; i < clusters; i++) {
-            Thread.ofPlatform().start(() -> work(waiting));
+            Layout layout = new Layout(Layout.DEFAULT_SERVERS, firstPort + i * PORTS_PER_CLUSTER);
+            Thread.ofPlatform().start(() -> work(waiting, layout));
         }
         return jobs.stream()
                 .map(job -> dynamicTest(
                         job.scenario().name(), () -> judge(job.outcome().join())));
     }
 
-    private static void work(Queue<Job> waiting) {
-        try (Chaos chaos = new Chaos(SETTINGS, () -> Layout.onFreePorts(Layout.DEFAULT_SERVERS), progress -> {})) {
+    private static void work(Queue<Job> waiting, Layout layout) {
+        try (Chaos chaos = new Chaos(SETTINGS, layout, _ -> {})) {
             for (Job job = waiting.poll(); job != null; job = waiting.poll()) {
                 Scenario scenario = job.scenario();
                 job.outcome().completeAsync(() -> chaos.run(scenario), Runnable::run);
