@@ -8,7 +8,6 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -144,20 +143,13 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         if (call.equals("write")) {
             return HttpReply.ok(Unpooled.wrappedBuffer(Json.write(content)));
         }
-        int maxBytes = resources.limits.replyBytes();
-        ByteBuf body = channel.alloc().buffer();
+        ReplyBuffer body = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes());
         try {
-            Json.write(content, new ByteBufOutputStream(body) {
-                @Override
-                public void write(byte[] bytes, int offset, int length) throws IOException {
-                    Limits.check("The reply's size in bytes so far", (long) writtenBytes() + length, maxBytes);
-                    super.write(bytes, offset, length);
-                }
-            });
-            checkRoom(body.readableBytes());
-            return HttpReply.ok(body.retain());
+            Json.write(content, body);
+            checkRoom(body.size());
+            return HttpReply.ok(body.take());
         } finally {
-            body.release();
+            body.truncate(0);
         }
     }
 

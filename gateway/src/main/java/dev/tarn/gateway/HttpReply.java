@@ -6,6 +6,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
@@ -45,7 +47,8 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
                 + "content-length: " + body.readableBytes() + "\r\n"
                 + "connection: " + (keepAlive ? "keep-alive" : "close") + "\r\n"
                 + extraHeaders + "\r\n";
-        ByteBuf start = Unpooled.wrappedBuffer(head.getBytes(US_ASCII));
+        // A head on the heap would make Netty copy the body too.
+        ByteBuf start = ByteBufUtil.writeAscii(ByteBufAllocator.DEFAULT, head);
         return Unpooled.wrappedBuffer(start, withBody ? body : body.clear());
     }
 

@@ -158,24 +158,24 @@ final class RedisConnection extends Connection<RedisCommand> {
     }
 
     private ByteBuf encode(String call, List<Object> replies, long startNanos) {
-        ByteBuf out = channel.alloc().buffer();
-        Resp resp = new Resp(out, handshake.resp3(), resources.limits.replyBytes());
+        ReplyBuffer out = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes());
+        Resp resp = new Resp(out, handshake.resp3());
         for (Object reply : replies) {
             Object sent = reply;
-            int start = out.writerIndex();
+            int start = out.size();
             try {
                 resp.write(reply);
                 if (call.equals("read")) {
-                    checkRoom(out.readableBytes());
+                    checkRoom(out.size());
                 }
             } catch (TarnException tooLarge) {
                 sent = tooLarge;
-                out.writerIndex(start);
+                out.truncate(start);
                 resp.write(tooLarge);
             }
             resources.record("redis", call, startNanos, sent instanceof TarnException failure ? failure : null);
         }
-        return out;
+        return out.take();
     }
 
     /** The result, or the failure as a reply. */

@@ -3,9 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,17 +14,17 @@ final class Resp {
     static final Line OK = new Line("+OK");
     static final Object NULL = new Object();
 
+    private static final byte[] CRLF = {'\r', '\n'};
+
     /** A status or an error, with its first character. */
     record Line(String text) {}
 
-    private final ByteBuf out;
+    private final ReplyBuffer out;
     private final boolean resp3;
-    private final int maxBytes;
 
-    Resp(ByteBuf out, boolean resp3, int maxBytes) {
+    Resp(ReplyBuffer out, boolean resp3) {
         this.out = out;
         this.resp3 = resp3;
-        this.maxBytes = maxBytes;
     }
 
     void write(@Nullable Object reply) {
@@ -54,15 +52,18 @@ final class Resp {
     }
 
     private void bulk(byte[] bytes) {
-        Limits.check("The reply's size in bytes so far", (long) out.readableBytes() + bytes.length, maxBytes);
+        out.checkRoom(bytes.length);
         line("$" + bytes.length);
-        out.writeBytes(bytes);
-        line("");
+        line(bytes);
     }
 
     private void line(String text) {
-        out.writeCharSequence(text, UTF_8);
-        out.writeByte('\r').writeByte('\n');
+        line(text.getBytes(UTF_8));
+    }
+
+    private void line(byte[] bytes) {
+        out.append(bytes, 0, bytes.length);
+        out.append(CRLF, 0, CRLF.length);
     }
 
     private static String errorText(TarnException failure) {

@@ -4,10 +4,14 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import org.apache.avro.Schema;
 
 /** Streams Avro's binary encoding out as plain JSON, with no objects in between. */
 final class JsonWriter {
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
     private JsonWriter() {}
 
     static void write(Schema schema, Cursor in, JsonGenerator json) throws IOException {
@@ -22,6 +26,7 @@ final class JsonWriter {
             case RECORD -> writeRecord(schema, in, json);
             case ARRAY -> writeArray(schema.getElementType(), in, json);
             case MAP -> writeMap(schema.getValueType(), in, json);
+            case BYTES, FIXED -> writeBase64(in.readBytes(schema), json);
             default -> json.writeString(Scalars.readText(schema, in));
         }
     }
@@ -33,7 +38,43 @@ final class JsonWriter {
         }
         ByteBuffer buffer = in.buffer();
         int start = in.advance(in.readLong());
-        json.writeUTF8String(buffer.array(), buffer.arrayOffset() + start, in.position() - start);
+        int length = in.position() - start;
+        if (mayNeedEscapes(buffer, start, in.position())) {
+            json.writeUTF8String(buffer.array(), buffer.arrayOffset() + start, length);
+        } else {
+            json.writeRawUTF8String(buffer.array(), buffer.arrayOffset() + start, length);
+        }
+    }
+
+    /** Looks at eight bytes a step, where Jackson looks at one. */
+    private static boolean mayNeedEscapes(ByteBuffer text, int start, int end) {
+        if (end - start < Long.BYTES) {
+            return true;
+        }
+        long found = escapes(text.getLong(end - Long.BYTES));
+        for (int at = start; at < end - Long.BYTES && found == 0; at += Long.BYTES) {
+            found = escapes(text.getLong(at));
+        }
+        return found != 0;
+    }
+
+    /** Not 0 if a byte is a control character, a quote or a backslash. */
+    private static long escapes(long bytes) {
+        return below(bytes, ' ') | below(bytes ^ (LOW_BITS * '"'), 1) | below(bytes ^ (LOW_BITS * '\\'), 1);
+    }
+
+    private static long below(long bytes, int limit) {
+        return (bytes - LOW_BITS * limit) & ~bytes & HIGH_BITS;
+    }
+
+    /** The JDK's encoder is vectorized, and Jackson's is not. */
+    static void writeBase64(byte[] bytes, JsonGenerator json) throws IOException {
+        if (json instanceof UTF8JsonGenerator) {
+            byte[] text = Base64.getEncoder().encode(bytes);
+            json.writeRawUTF8String(text, 0, text.length);
+        } else {
+            json.writeString(Base64.getEncoder().encodeToString(bytes));
+        }
     }
 
     private static void writeRecord(Schema schema, Cursor in, JsonGenerator json) throws IOException {

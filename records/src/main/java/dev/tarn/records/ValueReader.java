@@ -2,6 +2,7 @@ package dev.tarn.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Suppliers;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ public final class ValueReader {
 
     public void writeJson(byte[] value, JsonGenerator json) throws IOException {
         if (schemas.isBytes()) {
-            json.writeBinary(value);
+            JsonWriter.writeBase64(value, json);
         } else {
             JsonWriter.write(schema(), open(value), json);
         }
@@ -63,7 +64,9 @@ public final class ValueReader {
 
     /** As UTF-8. */
     public byte[] toJson(byte[] value) {
-        return Json.write(json -> writeJson(value, json));
+        ByteArrayOutputStream out = new ByteArrayOutputStream(2 * value.length);
+        Json.write(json -> writeJson(value, json), out);
+        return out.toByteArray();
     }
 
     /** The JSON of each field, in the order of {@link #schema}. */

@@ -112,6 +112,18 @@ class ValueCodecTest {
     }
 
     @Test
+    void aCharacterIsEscapedWhereverItStands() {
+        DatasetCodec codec = codec(row("s 'string'"));
+        for (char odd = 0; odd < 300; odd++) {
+            for (int at = 0; at < 19; at++) {
+                String text = "a".repeat(at) + odd + "b".repeat(18 - at);
+                byte[] json = codec.values().reader().toJson(codec.values().fromJava(Map.of("s", text)));
+                assertThat(Json.parse(json).get("s").textValue()).isEqualTo(text);
+            }
+        }
+    }
+
+    @Test
     void namesTheFieldAtFault() {
         DatasetCodec codec = codec(row("list {'type':'array','items':" + record("Item", "n 'int'") + "}"));
         assertRefused(() -> encode(codec, "{'list':[{'n':1},{'n':'a'}]}"), "'list[1].n' expects int, not \"a\"");

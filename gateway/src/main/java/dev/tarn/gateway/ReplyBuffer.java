@@ -1,0 +1,87 @@
+package dev.tarn.gateway;
+
+import dev.tarn.protocol.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A reply that grows by pieces, which are small enough to be pooled. One large buffer would be copied each time it
+ * grew, into memory that is fresh from the kernel.
+ */
+final class ReplyBuffer extends OutputStream {
+    private static final int FIRST_PIECE_BYTES = 4 << 10;
+    private static final int MAX_PIECE_BYTES = 128 << 10;
+
+    private final ByteBufAllocator allocator;
+    private final int maxBytes;
+    private final List<ByteBuf> pieces = new ArrayList<>();
+    private int size;
+
+    ReplyBuffer(ByteBufAllocator allocator, int maxBytes) {
+        this.allocator = allocator;
+        this.maxBytes = maxBytes;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Throws unless so many more bytes are within the limit. */
+    void checkRoom(int length) {
+        Limits.check("The reply's size in bytes so far", (long) size + length, maxBytes);
+    }
+
+    @Override
+    public void write(int oneByte) {
+        room(1).writeByte(oneByte);
+        size++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int start, int length) {
+        checkRoom(length);
+        append(bytes, start, length);
+    }
+
+    /** For the few bytes that may pass the limit, such as those of the error that reports it. */
+    void append(byte[] bytes, int start, int length) {
+        for (int done = 0; done < length; ) {
+            ByteBuf piece = room(length - done);
+            int part = Math.min(length - done, piece.writableBytes());
+            piece.writeBytes(bytes, start + done, part);
+            done += part;
+            size += part;
+        }
+    }
+
+    /** Cutting it to nothing frees all of its memory. */
+    void truncate(int to) {
+        while (!pieces.isEmpty() && size - pieces.getLast().readableBytes() >= to) {
+            size -= pieces.getLast().readableBytes();
+            pieces.removeLast().release();
+        }
+        if (size > to) {
+            pieces.getLast().writerIndex(pieces.getLast().writerIndex() - (size - to));
+            size = to;
+        }
+    }
+
+    /** Hands the bytes over, and leaves this empty. */
+    ByteBuf take() {
+        ByteBuf whole = Unpooled.wrappedBuffer(pieces.toArray(ByteBuf[]::new));
+        pieces.clear();
+        size = 0;
+        return whole;
+    }
+
+    private ByteBuf room(int wanted) {
+        if (pieces.isEmpty() || !pieces.getLast().isWritable()) {
+            pieces.add(allocator.ioBuffer(Math.clamp((long) size + wanted, FIRST_PIECE_BYTES, MAX_PIECE_BYTES)));
+        }
+        return pieces.getLast();
+    }
+}
