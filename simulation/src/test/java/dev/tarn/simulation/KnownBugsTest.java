@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushResult;
 import dev.tarn.verify.history.Promise;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,40 @@ class KnownBugsTest {
     }
 
     @Test
+    void aReplicaRefusesInTheMiddleOfACopyFromACompactedStore() {
+        play(simulation -> {
+            SimServer follower = simulation.world.line("east", 0).getLast();
+            simulation.faults.pause(follower, 15_000);
+            simulation.faults.slowDisk(follower, 100, Faults.UNTIL_HEALED);
+            simulation.runFor(15_000);
+            simulation.replicas.watch(List.of(follower), 5);
+            simulation.runFor(3_000);
+        });
+    }
+
+    @Test
+    void aReplicaThatIsBehindTheLeftVersionsCutRefusesARollback() {
+        play(simulation -> {
+            simulation.push("east");
+            SimServer behind = simulation.world.line("east", 0).getLast();
+            Machine machine = behind.machine();
+            simulation.faults.cut(
+                    "from it to its peers",
+                    (from, to) -> from.equals(machine) && to.name().contains("server"),
+                    Faults.UNTIL_HEALED);
+            simulation.faults.logOutage(
+                    "it", machine::equals, EnumSet.of(LogCluster.Traffic.RECORDS), Faults.UNTIL_HEALED);
+            simulation.replicas.watch(List.of(behind), 20);
+            simulation.runFor(2_000);
+            simulation.push("east");
+            simulation.faults.ask(
+                    simulation.traffic.clients().getFirst().admin().rollBack(Rows.DATASET));
+            simulation.runFor(2_000);
+            assertThat(simulation.world.truth.version()).isEqualTo(3);
+        });
+    }
+
+    @Test
     void aSilentLeaderDoesntKeepItsFollowersUnready() {
         play(simulation -> {
             List<SimServer> line = simulation.world.line("east", 0);
@@ -172,7 +207,11 @@ class KnownBugsTest {
             simulation.runFor(12_000);
             simulation.excuse(Promise.SERVED, null);
             simulation.excuse(Promise.FRESH, null);
-            simulation.world.servers.forEach(server -> simulation.faults.crash(server, SimDisk.Fate.TORN, 100));
+            for (SimServer server : simulation.world.servers) {
+                simulation.faults.crash(server, simulation.world.random.nextLong(1, 1_000));
+                server.disk.keepFirstSegments();
+            }
+            simulation.runFor(1_000);
         });
     }
 
@@ -195,11 +234,16 @@ class KnownBugsTest {
 
     @Test
     void aRegionThatFellBehindFinishesItsCopyOfCompactedPartialUpdates() {
-        Schedules.check(1, 40, _ -> Shape.PLAIN.withPartialUpdates(), simulation -> {
-            simulation.traffic.sessionsMayWait = true;
+        Schedules.check(1, 20, _ -> Shape.of(3, 1).withPartialUpdates(), simulation -> {
+            simulation.excuse(Promise.SERVED, "north");
             simulation.excuse(Promise.FRESH, "north");
-            simulation.faults.cutOffRegion("north", 7_000);
-            simulation.runFor(10_000);
+            simulation.faults.cut("to north", (_, to) -> to.region().equals("north"), 7_000);
+            simulation.faults.logOutage(
+                    "north",
+                    machine -> machine.region().equals("north"),
+                    EnumSet.of(LogCluster.Traffic.RECORDS),
+                    9_000);
+            simulation.runFor(12_000);
             simulation.replicas.awaitFresh(simulation.world.scheduler.nowMs() - 2_500, 0);
         });
     }

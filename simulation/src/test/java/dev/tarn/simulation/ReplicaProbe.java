@@ -19,6 +19,17 @@ final class ReplicaProbe {
         this.world = world;
     }
 
+    /** Clients avoid a replica that is in trouble, so this keeps reading from any that runs. */
+    void watch(List<SimServer> servers, long periodMs) {
+        SimServer server = world.pick(servers);
+        if (server.process() != null && server.process().connected()) {
+            long key = world.random.nextInt(Rows.KEYS);
+            int sessionPosition = world.truth.positionAt(key, world.scheduler.nowMs() - world.random.nextLong(10_000));
+            read(server, world.truth.partition(key), sessionPosition);
+        }
+        world.scheduler.after(periodMs, () -> watch(servers, periodMs));
+    }
+
     /** Runs until every server is ready, and each of its replicas promises all that was saved before a time. */
     void awaitFresh(long savedMs, long limitMs) {
         world.scheduler.await(
@@ -51,13 +62,19 @@ final class ReplicaProbe {
 
     /** Empty if the replica refuses the current version. */
     Optional<Long> freshAsOfMs(SimServer server, int partition) {
+        return read(server, partition, 0);
+    }
+
+    private Optional<Long> read(SimServer server, int partition, int sessionPosition) {
         Truth truth = world.truth;
         long[] keys = LongStream.range(0, Rows.KEYS)
                 .filter(key -> truth.partition(key) == partition)
                 .toArray();
         byte[][] encoded = Arrays.stream(keys).mapToObj(Keys::bytes).toArray(byte[][]::new);
-        CompletableFuture<GetReply> answer = server.get(
-                new GetRequest(truth.dataset().getId(), truth.version(), encoded, new long[keys.length], 0, null));
+        long[] positions = new long[keys.length];
+        Arrays.fill(positions, sessionPosition);
+        CompletableFuture<GetReply> answer =
+                server.get(new GetRequest(truth.dataset().getId(), truth.version(), encoded, positions, 0, null));
         if (answer.state() != CompletableFuture.State.SUCCESS) {
             return Optional.empty();
         }
@@ -68,7 +85,7 @@ final class ReplicaProbe {
                 return Optional.empty();
             }
             Answer row = Rows.decode(keys[i], reply.values()[i]);
-            int promised = truth.positionAt(keys[i], freshAsOfMs);
+            int promised = Math.max(sessionPosition, truth.positionAt(keys[i], freshAsOfMs));
             if (truth.firstPositionShowing(truth.version(), row, promised) == Truth.NOWHERE) {
                 throw new AssertionError(server + " has " + row + ", which no position from " + promised + " on gives");
             }

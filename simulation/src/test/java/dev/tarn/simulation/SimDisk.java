@@ -80,6 +80,13 @@ final class SimDisk {
         });
     }
 
+    /** Of a store that has been compacted, that leaves a part which lacks its entries' successors. */
+    void keepFirstSegments() {
+        storeFiles().stream()
+                .filter(file -> file.getFileName().toString().matches("0*[1-9]\\d*-\\d+\\.seg"))
+                .forEach(file -> unchecked(() -> Files.delete(file)));
+    }
+
     private void maybeTear(Path file) {
         int draw = random.nextInt(8);
         unchecked(() -> {

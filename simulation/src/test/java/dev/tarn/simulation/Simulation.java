@@ -132,6 +132,7 @@ final class Simulation {
                 world.pick(traffic.clients()).admin().createDataset(spec, Rows.schema(0)));
         replicas.awaitFresh(0, RECOVERY_MS);
         traffic.start();
+        replicas.watch(world.servers, 50);
     }
 
     /** Waits until every replica has all that was saved, and no push or rollback changes that meanwhile. */

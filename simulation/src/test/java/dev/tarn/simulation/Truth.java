@@ -136,16 +136,23 @@ final class Truth {
         return position;
     }
 
-    /** The first position from {@code lowest} on at which a version gives the answer, or NOWHERE. */
+    /**
+     * The first position from {@code lowest} on at which a version gives the answer, or NOWHERE. It can't be below the
+     * cut of an earlier version, whose base has shown those writes.
+     */
     int firstPositionShowing(long number, Answer answer, int lowest) {
         long key = answer.key();
         Version version = versions.get((int) number);
         List<Saved> stream = streams.get(partition(key));
         Answer absent = Answer.all(key, Answer.EMPTY);
         Answer row = Keys.inBase(key, version.getPushId(), Rows.KEYS) ? Answer.all(key, -version.getPushId()) : absent;
+        long first = lowest;
+        for (Version earlier : versions.subList(0, (int) number)) {
+            first = Math.max(first, earlier.getCut(partition(key)));
+        }
         long expiresAtMs = Long.MAX_VALUE;
         for (int position = (int) version.getCut(partition(key)); ; position++) {
-            if (position >= lowest && row.equals(answer)) {
+            if (position >= first && row.equals(answer)) {
                 return position;
             }
             if (position == stream.size()) {
