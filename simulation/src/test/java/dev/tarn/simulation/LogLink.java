@@ -134,7 +134,7 @@ final class LogLink implements Log, LogAdmin {
     private <T> void answer(CompletableFuture<T> outcome, LogCluster.Traffic traffic, CompletableFuture<T> result) {
         outcome.whenComplete((value, failure) -> {
             Runnable complete = () -> {
-                var unused = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+                var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
             };
             log.whenOpen(process.machine, traffic, () -> process.schedule(delayMs(), complete));
         });

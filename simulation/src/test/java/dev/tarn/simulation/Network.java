@@ -106,7 +106,7 @@ final class Network {
             TarnException cause = failure == null ? null : scheduler.expected(failure);
             send(target.machine(), caller.machine, caller::schedule, () -> {
                 timeout.cancel();
-                var unused = cause == null ? result.complete(value) : result.completeExceptionally(cause);
+                var _ = cause == null ? result.complete(value) : result.completeExceptionally(cause);
             });
         };
         send(caller.machine, target.machine(), scheduler::after, () -> arrive(target, handler, answer));
