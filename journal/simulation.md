@@ -18,6 +18,9 @@ module's own tests used fakes for its neighbours, so nothing ran the controller,
 A crash copies the server's directory for its next life, and then closes the old life on the old files, cut off from
 everyone. So the next life sees the files as they were between two tasks, and no mapping leaks.
 
+Closing a shared arena involves every thread of the JVM. On a busy machine, 2,000 schedules took 421 s on 32 threads,
+and 278 s on two. So a simulation's mappings use confined arenas.
+
 The promises are judged by the same history checker as runs on real processes. The simulation adds one oracle, which
 replays the log: it knows when each write was saved, and what a key reads as at each position.
 
@@ -60,7 +63,7 @@ Each was one edit to the real code, run against random schedules from seed 1.
 | A reply for one version is taken for another | The value, against the log | 245 |
 | A heartbeat counts from its acknowledgement, not its sending | True lag | 361 |
 | A replica answers in the middle of a copy | At first nothing, in 600. Then the value, and a named case | 37 |
-| A replica answers below an earlier version's cut | At first nothing, in 600. Then a named case | ROLLBACK |
+| A replica answers below an earlier version's cut | At first nothing, in 600. Then a named case | None of 500 |
 
 The last two led to a wrong guess being dropped: that clients' reads are enough. Clients avoid a replica that lags, which
 is just the one that would answer wrongly. The simulation now also reads single replicas, with a session's position.

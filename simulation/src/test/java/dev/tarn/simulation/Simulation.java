@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Push;
 import dev.tarn.push.PushResult;
+import dev.tarn.store.Arenas;
 import dev.tarn.verify.check.Checker;
 import dev.tarn.verify.check.Verdict;
 import dev.tarn.verify.history.Event;
@@ -49,15 +50,16 @@ final class Simulation {
     static Result run(long seed, Function<RandomGenerator, Shape> shape, Consumer<Simulation> script, boolean tracing) {
         Scheduler scheduler = new Scheduler(tracing);
         RandomGenerator random = new SplittableRandom(seed);
-        return ScopedValue.where(TraceAppender.SCHEDULER, scheduler).call(() -> {
-            Throwable failure = null;
-            try (World world = new World(scheduler, random, shape.apply(random))) {
-                new Simulation(world).play(script);
-            } catch (AssertionError | RuntimeException e) {
-                failure = e;
-            }
-            return new Result(scheduler.hash(), scheduler.nowMs(), scheduler.trace(), failure);
-        });
+        return ScopedValue.where(TraceAppender.SCHEDULER, scheduler)
+                .call(() -> Arenas.confined(() -> {
+                    Throwable failure = null;
+                    try (World world = new World(scheduler, random, shape.apply(random))) {
+                        new Simulation(world).play(script);
+                    } catch (AssertionError | RuntimeException e) {
+                        failure = e;
+                    }
+                    return new Result(scheduler.hash(), scheduler.nowMs(), scheduler.trace(), failure);
+                }));
     }
 
     Pusher pusher(String region, Pusher.Kind kind) {

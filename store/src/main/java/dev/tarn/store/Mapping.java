@@ -43,7 +43,7 @@ final class Mapping implements AutoCloseable {
     Mapping(Path path, long capacity) {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             long size = channel.size();
-            arena = Arena.ofShared();
+            arena = Arenas.create();
             memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
             // The JDK extends the file to the mapping's size.
             channel.truncate(size);

@@ -1,0 +1,20 @@
+package dev.tarn.store;
+
+import java.lang.foreign.Arena;
+import java.util.function.Supplier;
+
+/** Gives mappings their arenas. Closing a shared one involves every thread of the process. */
+public final class Arenas {
+    private static final ScopedValue<Supplier<Arena>> SOURCE = ScopedValue.newInstance();
+
+    private Arenas() {}
+
+    /** Runs a job whose stores only this thread uses, so that simulations side by side don't hold each other up. */
+    public static <T> T confined(Supplier<T> job) {
+        return ScopedValue.where(SOURCE, Arena::ofConfined).call(job::get);
+    }
+
+    static Arena create() {
+        return SOURCE.orElse(Arena::ofShared).get();
+    }
+}
