@@ -18,6 +18,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>security</module>
     <module>net</module>
     <module>records</module>
     <module>log</module>
@@ -109,6 +110,11 @@
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka_2.13</artifactId>
         <version>${kafka.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

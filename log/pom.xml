@@ -28,5 +28,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tarn</groupId>
+      <artifactId>tarn-security</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -61,6 +61,7 @@
                   <exclude>com.github.luben:*</exclude>
                   <exclude>org.xerial.snappy:*</exclude>
                   <exclude>at.yawk.lz4:*</exclude>
+                  <exclude>io.netty:netty-tcnative-*</exclude>
                 </excludes>
               </artifactSet>
               <filters>

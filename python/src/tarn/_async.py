@@ -7,6 +7,7 @@ from typing import Any, Generic
 import httpx
 
 from ._calls import Call, Calls, Document, T, raw_calls, record_calls
+from ._credentials import Credentials, http_options
 from ._errors import TarnError
 from ._gateways import DEFAULT_TIMEOUT, HEADERS, Gateways
 from ._types import Batch, Delete, Key, Metric, Put, Ranking, Record, Set, V, Value, Write
@@ -15,12 +16,19 @@ from ._types import Batch, Delete, Key, Metric, Put, Ranking, Record, Set, V, Va
 class AsyncClient:
     """Connections to one or more gateways, nearest first. Tasks of one event loop may share it.
 
-    Pass `http` to choose timeouts, TLS settings, headers or a proxy. It is closed with this client.
+    A secure cluster needs `credentials`. Pass `http` to choose timeouts or a proxy. It is closed with this client.
     """
 
-    def __init__(self, gateways: str | Sequence[str], *, http: httpx.AsyncClient | None = None) -> None:
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        *,
+        credentials: Credentials | None = None,
+        http: httpx.AsyncClient | None = None,
+    ) -> None:
+        options = http_options(credentials, http)
         self._gateways = Gateways(gateways)
-        self._http = http or httpx.AsyncClient(timeout=DEFAULT_TIMEOUT, trust_env=False)
+        self._http = http or httpx.AsyncClient(timeout=DEFAULT_TIMEOUT, trust_env=False, **options)
 
     def records(self, name: str) -> AsyncDataset[Record]:
         """A dataset of records."""

@@ -25,11 +25,14 @@ public final class EchoServer {
 
     public static RpcServer start(ClusterConfig cluster, NodeConfig node) {
         return RpcServer.start(
-                cluster,
+                cluster.asNode(node.name()),
                 node.listen(),
                 port(node),
-                call -> CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "This is an echo")),
-                EchoServer::serve);
+                new RpcServer.Services(
+                        call -> CompletableFuture.failedFuture(
+                                new TarnException(ErrorCode.UNAVAILABLE, "This is an echo")),
+                        EchoServer::serve,
+                        id -> null));
     }
 
     /** One of the server's own ports that it doesn't use. */

@@ -7,6 +7,7 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
@@ -16,15 +17,21 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
@@ -62,10 +69,28 @@ public final class BrokerNode implements AutoCloseable {
         // Before the first write, since a second process for this node fails here.
         server = RpcServer.start(cluster, node.listen(), node.guardPort(), this::answer);
         transport = new NettyTransport(cluster, 1);
+        if (cluster.security() != null) {
+            LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, followState()));
+        }
         peers = new Peers(layout, node, transport);
         ticker = new Ticker(
                 disk, peers, () -> kafka().map(EmbeddedKafka::metadataEnd).orElse(0L));
         starter = Thread.ofPlatform().name("tarn-log-start").unstarted(this::joinOrHalt);
+    }
+
+    /** Servers come last, for when the controllers are down. It ends when the transport closes. */
+    private Supplier<ClusterState> followState() {
+        List<String> sources = Stream.of(
+                        cluster.nodes(Role.CONTROLLER, node.region()),
+                        cluster.nodes(Role.CONTROLLER),
+                        cluster.nodes(Role.SERVER))
+                .flatMap(List::stream)
+                .map(NodeConfig::address)
+                .distinct()
+                .toList();
+        StateFollower follower = new StateFollower(transport.loop(), transport, () -> sources, ControlFold.EMPTY);
+        follower.start();
+        return follower::state;
     }
 
     /** Returns at once. A failure to start Kafka ends the process, as Kafka's own fatal errors do. */
@@ -108,7 +133,7 @@ public final class BrokerNode implements AutoCloseable {
         boolean whole = new Guard(layout, node, disk, files, peers).admit();
         disk.markRunning();
 
-        EmbeddedKafka started = new EmbeddedKafka(BrokerSettings.of(layout, node, files.dir()));
+        EmbeddedKafka started = new EmbeddedKafka(BrokerSettings.of(layout, node, files.dir(), cluster.security()));
         kafka = started;
         started.startVoter();
         if (whole) {

@@ -4,10 +4,13 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.HostAndPort;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.KafkaTls;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.SecurityConfig;
 import java.nio.file.Path;
 import java.util.Properties;
 import kafka.server.KafkaConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Kafka's configuration for one log node. */
 final class BrokerSettings {
@@ -21,12 +24,13 @@ final class BrokerSettings {
 
     private BrokerSettings() {}
 
-    static KafkaConfig of(KafkaLayout layout, NodeConfig node, Path dataDir) {
+    static KafkaConfig of(KafkaLayout layout, NodeConfig node, Path dataDir, @Nullable SecurityConfig security) {
         BrokerSettings builder = new BrokerSettings();
         builder.identity(layout, node, dataDir);
         builder.durability(layout);
         builder.failover();
         builder.throughput();
+        builder.security(security);
         return KafkaConfig.fromProps(builder.settings, false);
     }
 
@@ -38,7 +42,6 @@ final class BrokerSettings {
         set("log.dirs", dataDir);
         set("listeners", listeners(node.listen(), node, voter));
         set("advertised.listeners", listeners(node.host(), node, voter));
-        set("listener.security.protocol.map", BROKER_LISTENER + ":PLAINTEXT," + QUORUM_LISTENER + ":PLAINTEXT");
         // A rebuilt voter takes the place of its former self once it has caught up.
         set("controller.quorum.auto.join.enable", voter);
         set("inter.broker.listener.name", BROKER_LISTENER);
@@ -113,6 +116,17 @@ final class BrokerSettings {
         set("log.segment.delete.delay.ms", 10_000);
         // No topic is compacted, and the cleaner would take 128 MiB of heap.
         set("log.cleaner.dedupe.buffer.size", 2 << 20);
+    }
+
+    private void security(@Nullable SecurityConfig security) {
+        String protocol = security == null ? ":PLAINTEXT" : ":SSL";
+        set("listener.security.protocol.map", BROKER_LISTENER + protocol + "," + QUORUM_LISTENER + protocol);
+        if (security != null) {
+            KafkaTls.settings(security).forEach(this::set);
+            set("ssl.client.auth", "required");
+            set("authorizer.class.name", LogAuthorizer.class.getName());
+            set("socket.connection.setup.timeout.max.ms", KafkaTls.MAX_SETUP_MS);
+        }
     }
 
     private void set(String name, Object value) {

@@ -25,7 +25,7 @@ final class BrokerMain {
         NodeConfig self = cluster.node(args[3]);
         if (Boolean.getBoolean("unguarded")) {
             Path dir = new KafkaFiles(cluster, self).dir();
-            new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir), Time.SYSTEM).startup();
+            new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir, null), Time.SYSTEM).startup();
         } else {
             BrokerNode node = BrokerNode.start(cluster, self, new SimpleMeterRegistry());
             Runtime.getRuntime().addShutdownHook(new Thread(node::close));

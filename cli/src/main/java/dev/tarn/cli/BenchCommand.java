@@ -41,6 +41,9 @@ final class BenchCommand extends Subcommand {
     @Option(names = "--clients", paramLabel = "N", description = "Clients that read. Default: one for every 8 cores.")
     private int clients = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
 
+    @Option(names = "--secure", description = "Give the throwaway cluster TLS, users and rights.")
+    private boolean secure;
+
     @Override
     void run() throws IOException {
         if (file == null || clients < 1) {
@@ -51,7 +54,7 @@ final class BenchCommand extends Subcommand {
             measure(workload, cluster(), region(), List.of());
             return;
         }
-        LocalCluster local = throwawayCluster(checkUsage(() -> Layout.onFreePorts(servers)));
+        LocalCluster local = throwawayCluster(checkUsage(() -> Layout.onFreePorts(servers)), secure);
         String region = Layout.REGIONS.getFirst();
         List<LocalNode> readFrom =
                 local.nodes(node -> node.role() == Role.SERVER && node.region().equals(region));
@@ -59,8 +62,8 @@ final class BenchCommand extends Subcommand {
     }
 
     /** A running cluster that is destroyed when this process ends. */
-    static LocalCluster throwawayCluster(Layout layout) throws IOException {
-        LocalCluster local = LocalCluster.create(Files.createTempDirectory("tarn-bench"), layout);
+    static LocalCluster throwawayCluster(Layout layout, boolean secure) throws IOException {
+        LocalCluster local = LocalCommand.create(Files.createTempDirectory("tarn-bench"), layout, secure);
         local.tieToThisProcess();
         Runtime.getRuntime().addShutdownHook(new Thread(local::destroy));
         local.up();

@@ -27,7 +27,7 @@ final class GatewayBenchCommand extends Subcommand {
         if (seconds < 1) {
             throw wrongUsage("--seconds must be at least 1");
         }
-        List<Row> rows = new GatewayBench(BenchCommand.throwawayCluster(Layout.onFreePorts(1)))
+        List<Row> rows = new GatewayBench(BenchCommand.throwawayCluster(Layout.onFreePorts(1), false))
                 .run(Duration.ofSeconds(seconds), this::note);
         print(
                 Output.of(Map.of("shapes", rows)),

@@ -6,6 +6,7 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -56,12 +57,15 @@ final class LocalCommand {
         @Nullable
         Integer port;
 
+        @Option(names = "--secure", description = "Give a new cluster TLS, users and rights.")
+        boolean secure;
+
         @Override
-        void run() {
+        void run() throws IOException {
             Layout layout = checkUsage(() -> new Layout(
                     Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS),
                     Objects.requireNonNullElse(port, Layout.DEFAULT_PORT)));
-            LocalCluster cluster = LocalCluster.existsIn(dir()) ? reopen() : LocalCluster.create(dir(), layout);
+            LocalCluster cluster = LocalCluster.existsIn(dir()) ? reopen() : create(dir(), layout, secure);
             note("Starting "
                     + cluster.nodes().stream().filter(node -> !node.isUp()).count() + " nodes...");
             cluster.up();
@@ -70,6 +74,9 @@ final class LocalCommand {
 
         private LocalCluster reopen() {
             LocalCluster cluster = LocalCluster.open(dir());
+            if (secure && cluster.config().security() == null) {
+                throw wrongUsage("The cluster exists, and is plain. Stop it, and run `tarn security init` first");
+            }
             NodeConfig first = cluster.config().nodes().getFirst();
             int actualServers =
                     cluster.config().nodes(Role.SERVER, first.region()).size();
@@ -128,6 +135,15 @@ final class LocalCommand {
         }
     }
 
+    static LocalCluster create(Path dir, Layout layout, boolean secure) throws IOException {
+        LocalCluster plain = LocalCluster.create(dir, layout);
+        if (!secure) {
+            return plain;
+        }
+        SecurityCommand.secure(plain.file());
+        return LocalCluster.open(dir);
+    }
+
     private static Listing list(LocalCluster cluster) {
         Listing nodes = new Listing("nodes", "name", "up", "pid", "address");
         cluster.nodes().forEach(node -> nodes.add(describe(node)));
@@ -145,10 +161,10 @@ final class LocalCommand {
                 .put("up", pid != null)
                 .put("dir", config.dir())
                 .put("address", config.address())
-                .put("metrics", "http://" + config.host() + ":" + config.metricsPort() + "/metrics")
+                .put("metrics", node.scheme() + config.host() + ":" + config.metricsPort() + "/metrics")
                 .put("log", node.logFile().toString());
         if (config.role() == Role.GATEWAY) {
-            entry.put("http", "http://" + config.address()).put("redis", config.host() + ":" + config.redisPort());
+            entry.put("http", node.scheme() + config.address()).put("redis", config.host() + ":" + config.redisPort());
         }
         return entry;
     }

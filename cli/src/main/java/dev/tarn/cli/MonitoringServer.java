@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -7,10 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -25,16 +29,19 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a node's /metrics, /live and /ready. It starts before the node, which isn't ready until it says so. */
 final class MonitoringServer implements AutoCloseable {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final JvmGcMetrics collections = new JvmGcMetrics();
+    private final @Nullable MonitoringTls tls;
     private final HttpServer http;
     private volatile BooleanSupplier ready = () -> false;
 
-    MonitoringServer(NodeConfig node) {
-        http = bind(node);
+    MonitoringServer(NodeConfig node, @Nullable SecurityConfig security) {
+        tls = security == null ? null : new MonitoringTls(Keyring.of(security));
+        http = bind(node, tls);
         registry.config().commonTags("node", node.name(), "role", node.role().toString(), "region", node.region());
         collections.bindTo(registry);
         new JvmMemoryMetrics().bindTo(registry);
@@ -47,6 +54,11 @@ final class MonitoringServer implements AutoCloseable {
             Gauge.builder("tarn.disk.size.bytes", dir::getTotalSpace).register(registry);
         }
         Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
+        if (tls != null) {
+            Gauge.builder("tarn.certificate.expiry", tls::expirySeconds)
+                    .baseUnit("seconds")
+                    .register(registry);
+        }
         // A thread each, so that a stalled caller doesn't make the node look dead.
         http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         http.createContext("/", this::handle);
@@ -67,9 +79,15 @@ final class MonitoringServer implements AutoCloseable {
         collections.close();
     }
 
-    private static HttpServer bind(NodeConfig node) {
+    private static HttpServer bind(NodeConfig node, @Nullable MonitoringTls tls) {
         try {
-            return HttpServer.create(new InetSocketAddress(node.listen(), node.metricsPort()), 0);
+            InetSocketAddress address = new InetSocketAddress(node.listen(), node.metricsPort());
+            if (tls == null) {
+                return HttpServer.create(address, 0);
+            }
+            HttpsServer https = HttpsServer.create(address, 0);
+            https.setHttpsConfigurator(tls);
+            return https;
         } catch (IOException e) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
@@ -82,7 +100,13 @@ final class MonitoringServer implements AutoCloseable {
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             switch (exchange.getRequestURI().getPath()) {
-                case "/metrics" -> reply(exchange, HTTP_OK, registry.scrape());
+                case "/metrics" -> {
+                    if (tls == null || tls.knows(exchange)) {
+                        reply(exchange, HTTP_OK, registry.scrape());
+                    } else {
+                        reply(exchange, HTTP_FORBIDDEN, "Metrics need the certificate of a user\n");
+                    }
+                }
                 case "/live" -> reply(exchange, HTTP_OK, "live\n");
                 case "/ready" -> {
                     boolean isReady = ready.getAsBoolean();

@@ -7,6 +7,7 @@ import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.server.ServerNode;
@@ -45,7 +46,7 @@ abstract class NodeCommand extends Subcommand {
 
     record Started(AutoCloseable node, BooleanSupplier ready) {}
 
-    abstract Started start(NodeConfig node, MeterRegistry metrics);
+    abstract Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics);
 
     @Override
     final void run() throws IOException, InterruptedException {
@@ -55,8 +56,9 @@ abstract class NodeCommand extends Subcommand {
         exitWithOwner();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
-        try (MonitoringServer monitoring = new MonitoringServer(node)) {
-            Started started = start(node, monitoring.registry());
+        ClusterConfig cluster = cluster().asNode(node.name());
+        try (MonitoringServer monitoring = new MonitoringServer(node, cluster.security())) {
+            Started started = start(cluster, node, monitoring.registry());
             monitoring.setReadiness(started.ready());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
             Thread.currentThread().join();
@@ -75,7 +77,9 @@ abstract class NodeCommand extends Subcommand {
     }
 
     private void checkExposure(NodeConfig node) throws UnknownHostException {
-        if (!insecure && !InetAddress.getByName(node.listen()).isLoopbackAddress()) {
+        if (cluster().security() == null
+                && !insecure
+                && !InetAddress.getByName(node.listen()).isLoopbackAddress()) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     node.name() + " would listen on " + node.listen() + " without TLS or authentication. "
@@ -115,8 +119,8 @@ abstract class NodeCommand extends Subcommand {
         }
 
         @Override
-        Started start(NodeConfig node, MeterRegistry metrics) {
-            BrokerNode broker = BrokerNode.start(cluster(), node, metrics);
+        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+            BrokerNode broker = BrokerNode.start(cluster, node, metrics);
             return new Started(broker, broker::ready);
         }
     }
@@ -128,8 +132,8 @@ abstract class NodeCommand extends Subcommand {
         }
 
         @Override
-        Started start(NodeConfig node, MeterRegistry metrics) {
-            ControllerNode controller = ControllerNode.start(cluster(), node, metrics);
+        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+            ControllerNode controller = ControllerNode.start(cluster, node, metrics);
             return new Started(controller, controller::ready);
         }
     }
@@ -144,8 +148,8 @@ abstract class NodeCommand extends Subcommand {
         }
 
         @Override
-        Started start(NodeConfig node, MeterRegistry metrics) {
-            ServerNode server = ServerNode.start(cluster(), node, metrics);
+        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+            ServerNode server = ServerNode.start(cluster, node, metrics);
             return new Started(server, server::ready);
         }
     }
@@ -157,8 +161,8 @@ abstract class NodeCommand extends Subcommand {
         }
 
         @Override
-        Started start(NodeConfig node, MeterRegistry metrics) {
-            GatewayNode gateway = GatewayNode.start(cluster(), node, metrics);
+        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+            GatewayNode gateway = GatewayNode.start(cluster, node, metrics);
             return new Started(gateway, gateway::ready);
         }
     }

@@ -36,7 +36,9 @@ abstract class Subcommand implements Callable<Integer> {
 
     final ClusterConfig cluster() {
         if (cluster == null) {
-            cluster = ClusterFile.read(clusterFile());
+            ClusterConfig read = ClusterFile.read(clusterFile());
+            String user = options().user;
+            cluster = user == null ? read : read.asUser(user);
         }
         return cluster;
     }

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             RunningPushCommand.Abort.class,
             VerifyCommand.class,
             RegionCommand.class,
+            SecurityCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
             HistoryCommand.class,
@@ -55,6 +56,14 @@ public final class Tarn {
             description = "The caller's region. Default: the first in the cluster file.")
     @Nullable
     String region;
+
+    @Option(
+            names = "--user",
+            paramLabel = "USER",
+            scope = ScopeType.INHERIT,
+            description = "Whose certificate to use on a secure cluster. Default: TARN_USER, else admin.")
+    @Nullable
+    String user;
 
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON document.")
     boolean json;

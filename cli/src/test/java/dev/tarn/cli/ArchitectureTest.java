@@ -44,19 +44,20 @@ class ArchitectureTest {
     @ParameterizedTest(name = "{0} uses only {1}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | protocol
-            net        | protocol
-            log        | protocol
+            security   | protocol
+            net        | protocol security
+            log        | protocol security
             records    | protocol
             store      | protocol
-            broker     | protocol net log
+            broker     | protocol security net log
             controller | protocol net log records
             server     | protocol net log records store
             client     | protocol net log records
             push       | protocol log records client
             input      | protocol records client push
             status     | protocol client
-            gateway    | protocol net records client status
-            local      | protocol client
+            gateway    | protocol security net records client status
+            local      | protocol security client
             """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         List<String> prefixes = Stream.concat(Stream.of(module, "proto"), Stream.of(allowed.split(" ")))

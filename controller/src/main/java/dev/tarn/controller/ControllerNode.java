@@ -5,11 +5,14 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A controller on real threads and sockets. It keeps nothing on disk. */
@@ -34,6 +37,7 @@ public final class ControllerNode implements AutoCloseable {
     }
 
     public static ControllerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
+        refuseUnfitLog(cluster);
         ControllerNode started = new ControllerNode(cluster, node, meters);
         try {
             started.server = RpcServer.start(cluster, node.listen(), node.port(), started.controller);
@@ -42,6 +46,18 @@ public final class ControllerNode implements AutoCloseable {
             throw e;
         }
         return started;
+    }
+
+    /** A log that can't be reached is no reason to stop: it is checked again before any topic is made. */
+    private static void refuseUnfitLog(ClusterConfig cluster) {
+        try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster)) {
+            admin.check().join();
+        } catch (CompletionException e) {
+            TarnException failure = TarnException.from(e);
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+        }
     }
 
     public boolean ready() {

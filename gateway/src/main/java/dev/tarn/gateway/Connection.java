@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 abstract class Connection<R> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     /** Each connection may hold this much outside the shared budget, so that large requests never starve small ones. */
-    private static final int OWN_BYTES = 32 << 10;
+    static final int OWN_BYTES = 32 << 10;
 
     private static final int MAX_WAITING = 1000;
 
@@ -36,7 +37,7 @@ abstract class Connection<R> {
     final Resources resources;
 
     private final Deque<R> waiting = new ArrayDeque<>();
-    private boolean answering;
+    private volatile boolean answering;
     private boolean sending;
     /** No more requests are taken, and the connection ends once those before are answered. */
     private boolean ending;
@@ -52,7 +53,7 @@ abstract class Connection<R> {
     private long replyBytes;
     private long chargedBytes;
     /** When the connection began to wait for what it now expects of the client. */
-    private long waitingSinceNanos = System.nanoTime();
+    private volatile long waitingSinceNanos = System.nanoTime();
 
     Connection(SocketChannel channel, Resources resources) {
         this.channel = channel;
@@ -73,11 +74,10 @@ abstract class Connection<R> {
                 channel.eventLoop().scheduleAtFixedRate(this::closeIfSilent, periodMs, periodMs, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             watch.cancel(false);
-            resources.connections.decrementAndGet();
             waiting.clear();
             charge();
         });
-        if (resources.connections.incrementAndGet() > resources.limits.connections()) {
+        if (!resources.connections.take(channel, () -> answering ? System.nanoTime() : waitingSinceNanos)) {
             refuse(overloaded("has its limit of " + resources.limits.connections() + " connections"));
             channel.eventLoop().execute(this::advance);
             channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.SECONDS);
@@ -176,8 +176,11 @@ abstract class Connection<R> {
         ByteBuf last = refusal == null ? Unpooled.EMPTY_BUFFER : farewell(refusal);
         refusal = null;
         channel.writeAndFlush(last).addListener(sent -> {
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
             if (inputEnded) {
                 channel.close();
+            } else if (tls != null) {
+                tls.closeOutbound().addListener(closed -> channel.shutdownOutput());
             } else {
                 channel.shutdownOutput();
             }

@@ -16,6 +16,11 @@ record GatewayLimits(int connections, long bufferBytes, Duration stall, Duration
     static final GatewayLimits DEFAULT = new GatewayLimits(
             10_000, Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(30), Duration.ofMinutes(10));
 
+    /** When all connections are taken, one that has been idle this long gives way to a new one. */
+    Duration idleWhenFull() {
+        return stall.dividedBy(6);
+    }
+
     /** JSON can be several times the size of the stored values. */
     int replyBytes() {
         return (int) Math.min(4L * Limits.REQUEST_BYTES, bufferBytes);

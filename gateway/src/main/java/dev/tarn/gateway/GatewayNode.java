@@ -1,23 +1,25 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.net.Tls;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
 public final class GatewayNode implements AutoCloseable {
     private final TarnClient client;
     private final Listeners listeners;
 
-    private GatewayNode(TarnClient client, MeterRegistry metrics) {
+    private GatewayNode(TarnClient client, @Nullable Tls tls, MeterRegistry metrics) {
         this.client = client;
-        listeners = new Listeners(new ClusterDatasets(client), GatewayLimits.DEFAULT, metrics);
+        listeners = new Listeners(new ClusterDatasets(client), GatewayLimits.DEFAULT, tls, metrics);
     }
 
     public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-        GatewayNode gateway = new GatewayNode(TarnClient.start(cluster, node.region()), metrics);
+        GatewayNode gateway = new GatewayNode(TarnClient.start(cluster, node.region()), Tls.of(cluster), metrics);
         try {
             gateway.listeners.listenHttp(new InetSocketAddress(node.listen(), node.port()), node.host());
             gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisPort()));

@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
+import dev.tarn.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -60,7 +62,12 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     /** Decides who may call, and returns what they may reach. Every request but those for static files passes through here. */
     private Datasets admit(HttpRequest head) {
         guard.check(head);
-        return datasets;
+        if (resources.keyring == null) {
+            return datasets;
+        }
+        Caller caller = Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
+                .identify(resources.keyring);
+        return new PermittedDatasets(datasets, () -> caller);
     }
 
     @Override
@@ -187,6 +194,12 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
 
         private void begin(HttpRequest request) {
             checkSize(HttpUtil.getContentLength(request, 0L));
+            if (resources.keyring != null
+                    && (HttpUtil.getContentLength(request, 0L) > OWN_BYTES
+                            || HttpUtil.isTransferEncodingChunked(request))) {
+                // Before the body, so that a stranger can't take the shared buffers.
+                admit(request);
+            }
             head = request;
             if (HttpUtil.is100ContinueExpected(request)) {
                 receive(new Request(request, null));

@@ -26,7 +26,9 @@ record HttpReply(HttpResponseStatus status, String type, String extraHeaders, By
     }
 
     static HttpReply error(TarnException failure) {
-        return new HttpReply(status(failure.code()), "", errorBody(failure));
+        String challenge =
+                failure.code() == ErrorCode.UNAUTHENTICATED ? "www-authenticate: Basic realm=\"tarn\"\r\n" : "";
+        return new HttpReply(status(failure.code()), challenge, errorBody(failure));
     }
 
     static HttpReply wrongMethod(String allowed) {

@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import dev.tarn.net.Sockets;
+import dev.tarn.net.Tls;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's sockets and threads. */
 final class Listeners implements AutoCloseable {
@@ -23,11 +25,13 @@ final class Listeners implements AutoCloseable {
     private final ExecutorService largeRequests =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-gateway-large", true));
     private final Datasets datasets;
+    private final @Nullable Tls tls;
     private final Resources resources;
 
-    Listeners(Datasets datasets, GatewayLimits limits, MeterRegistry metrics) {
+    Listeners(Datasets datasets, GatewayLimits limits, @Nullable Tls tls, MeterRegistry metrics) {
         this.datasets = datasets;
-        resources = new Resources(limits, largeRequests, metrics);
+        this.tls = tls;
+        resources = new Resources(limits, tls == null ? null : tls.keyring(), largeRequests, metrics);
     }
 
     /** Returns the port. */
@@ -51,6 +55,9 @@ final class Listeners implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
+                        if (tls != null) {
+                            tls.acceptAnyone(channel);
+                        }
                         accept.accept(channel);
                     }
                 })

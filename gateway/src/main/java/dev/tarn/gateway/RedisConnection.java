@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisConnection extends Connection<RedisCommand> {
     private static final int MAX_RUN = 1000;
+    private static final Set<String> BEFORE_LOGIN = Set.of("AUTH", "HELLO", "QUIT");
 
-    private final RedisHandshake handshake = new RedisHandshake();
+    private final RedisHandshake handshake;
     private final RedisData data;
     /** Clients send a transaction without waiting for MULTI's reply, and believe that none of it ran if that fails. */
     private boolean inRefusedTransaction;
@@ -33,7 +35,8 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     RedisConnection(SocketChannel channel, Resources resources, Datasets datasets) {
         super(channel, resources);
-        data = new RedisData(metered(datasets));
+        handshake = new RedisHandshake(resources.keyring);
+        data = new RedisData(handshake.permitted(metered(datasets)));
     }
 
     void start() {
@@ -61,6 +64,9 @@ final class RedisConnection extends Connection<RedisCommand> {
     }
 
     private @Nullable Object other(RedisCommand command) {
+        if (!BEFORE_LOGIN.contains(command.name())) {
+            handshake.requireLogin();
+        }
         if (RedisData.WRITES.contains(command.name())) {
             return Inputs.invalid("Not written, as it is part of a transaction: send DISCARD first");
         }

@@ -5,6 +5,7 @@ import static dev.tarn.gateway.Inputs.invalid;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.security.Keyring;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,8 +23,28 @@ final class RedisHandshake {
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     private final long id = LAST_ID.incrementAndGet();
+    private final @Nullable Keyring keyring;
+    private Login login = Login.NONE;
     private boolean resp3;
     private @Nullable String clientName;
+
+    /** @param keyring null if nobody logs in */
+    RedisHandshake(@Nullable Keyring keyring) {
+        this.keyring = keyring;
+    }
+
+    /** Those of the datasets that the connection's user may reach, whoever that is at the time. */
+    Datasets permitted(Datasets datasets) {
+        Keyring users = keyring;
+        return users == null ? datasets : new PermittedDatasets(datasets, () -> login.identify(users));
+    }
+
+    /** Throws on a secure cluster until the connection has logged in. */
+    void requireLogin() {
+        if (keyring != null) {
+            login.identify(keyring);
+        }
+    }
 
     boolean resp3() {
         return resp3;
@@ -49,9 +70,14 @@ final class RedisHandshake {
     }
 
     /** AUTH and HELLO both end here. */
-    @SuppressWarnings("UnusedVariable")
     private Object authenticate(String user, String password) {
-        throw invalid("AUTH called without any password configured for the default user");
+        if (keyring == null) {
+            throw invalid("AUTH called without any password configured for the default user");
+        }
+        Login offered = new Login(user.equals("default") ? null : user, password);
+        offered.identify(keyring);
+        login = offered;
+        return Resp.OK;
     }
 
     private Object hello(RedisCommand command) {
@@ -67,6 +93,7 @@ final class RedisHandshake {
                 default -> throw invalid("Syntax error in HELLO option " + Inputs.quote(command.text(next - 1)));
             }
         }
+        requireLogin();
         resp3 = version.equals("3");
         return ImmutableMap.of(
                 "server",

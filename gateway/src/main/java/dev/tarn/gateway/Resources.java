@@ -1,14 +1,15 @@
 package dev.tarn.gateway;
 
+import dev.tarn.net.Seats;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,17 +25,22 @@ final class Resources {
     /** Parses large requests one at a time, which bounds the heap and keeps the event loops free for small ones. */
     final Executor largeRequests;
 
-    final AtomicInteger connections = new AtomicInteger();
+    /** Null on a plain cluster, where nobody logs in. */
+    final @Nullable Keyring keyring;
+
+    final Seats connections;
     final AtomicLong bufferedBytes = new AtomicLong();
 
     private final MeterRegistry metrics;
     private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
 
-    Resources(GatewayLimits limits, Executor largeRequests, MeterRegistry metrics) {
+    Resources(GatewayLimits limits, @Nullable Keyring keyring, Executor largeRequests, MeterRegistry metrics) {
         this.limits = limits;
         this.largeRequests = largeRequests;
         this.metrics = metrics;
-        metrics.gauge("tarn.gateway.connections", connections);
+        this.keyring = keyring;
+        connections = new Seats(limits.connections(), limits.idleWhenFull());
+        metrics.gauge("tarn.gateway.connections", connections, Seats::count);
         metrics.gauge("tarn.gateway.buffered.bytes", bufferedBytes);
     }
 

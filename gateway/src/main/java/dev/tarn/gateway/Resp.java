@@ -2,7 +2,6 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +66,12 @@ final class Resp {
     }
 
     private static String errorText(TarnException failure) {
-        String prefix =
-                failure.code() == ErrorCode.INVALID ? "ERR" : failure.code().name();
+        String prefix = switch (failure.code()) {
+            case INVALID -> "ERR";
+            case UNAUTHENTICATED -> "NOAUTH";
+            case FORBIDDEN -> "NOPERM";
+            default -> failure.code().name();
+        };
         return "-" + prefix + " " + failure.getMessage().replaceAll("[\r\n]+", " ");
     }
 

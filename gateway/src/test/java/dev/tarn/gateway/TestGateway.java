@@ -27,7 +27,10 @@ final class TestGateway implements AutoCloseable {
 
     TestGateway(int connections, Duration patience) {
         listeners = new Listeners(
-                datasets, new GatewayLimits(connections, BUFFER_BYTES, patience, patience.multipliedBy(2)), metrics);
+                datasets,
+                new GatewayLimits(connections, BUFFER_BYTES, patience, patience.multipliedBy(2)),
+                null,
+                metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test");
         redisPort = listeners.listenRedis(anyPort);

@@ -51,8 +51,9 @@ public final class LocalCluster {
     private LocalCluster(Path file) {
         this.file = file;
         this.config = ClusterFile.read(file);
-        this.nodes =
-                config.nodes().stream().map(node -> new LocalNode(node, file)).toList();
+        this.nodes = config.nodes().stream()
+                .map(node -> new LocalNode(node, config.asNode(node.name()).security(), file))
+                .toList();
         config.nodes().forEach(this::checkLoopback);
     }
 
@@ -131,7 +132,8 @@ public final class LocalCluster {
                             + ". The logs are in " + file.resolveSibling("logs"));
         }
         // A dataset that is created before its region knows all servers would be placed on too few.
-        try (TarnClient client = TarnClient.connect(config, config.regions().get(0))) {
+        try (TarnClient client = TarnClient.connect(
+                config.asNode(nodes.get(0).name()), config.regions().get(0))) {
             TarnClient.await(client.admin().awaitState(this::allHaveJoined, READY_TIMEOUT));
         }
     }

@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.security.Keyring;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a local cluster, and its process, which this or an earlier command may have started. */
@@ -27,6 +30,7 @@ public final class LocalNode {
     private static final int LOG_TAIL_BYTES = 16 << 10;
 
     private final NodeConfig config;
+    private final @Nullable SecurityConfig security;
     private final Path logFile;
     private final Path pidFile;
     private final List<String> arguments;
@@ -34,8 +38,9 @@ public final class LocalNode {
     private volatile @Nullable Process child;
     private volatile NodeOptions options = NodeOptions.DEFAULT;
 
-    LocalNode(NodeConfig config, Path clusterFile) {
+    LocalNode(NodeConfig config, @Nullable SecurityConfig security, Path clusterFile) {
         this.config = config;
+        this.security = security;
         this.logFile = clusterFile.resolveSibling("logs").resolve(config.name() + ".log");
         this.pidFile = clusterFile.resolveSibling("pids").resolve(config.name() + ".pid");
         this.arguments = List.of(config.role().toString(), config.name(), "--cluster", clusterFile.toString());
@@ -47,6 +52,11 @@ public final class LocalNode {
 
     public String name() {
         return config.name();
+    }
+
+    /** Of its URLs. */
+    public String scheme() {
+        return security == null ? "http://" : "https://";
     }
 
     public Path logFile() {
@@ -154,9 +164,12 @@ public final class LocalNode {
     }
 
     private Optional<String> fetch(String path) {
-        URI uri = URI.create("http://" + config.listen() + ":" + config.metricsPort() + path);
+        URI uri = URI.create(scheme() + config.listen() + ":" + config.metricsPort() + path);
         try {
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            if (security != null && connection instanceof HttpsURLConnection https) {
+                https.setSSLSocketFactory(Keyring.of(security).keys().context().getSocketFactory());
+            }
             connection.setConnectTimeout(PROBE_TIMEOUT_MS);
             connection.setReadTimeout(PROBE_TIMEOUT_MS);
             try (InputStream body = connection.getInputStream()) {

@@ -149,7 +149,8 @@ final class Appender implements AutoCloseable {
         String why = cause instanceof RetriableException
                 ? "no broker answered in time, or the topic doesn't exist"
                 : cause.getMessage();
-        return new TarnException(code, "The log did not take the write: " + why, cause);
+        String hint = code == ErrorCode.FORBIDDEN ? "the user lacks the write right on the dataset. " : "";
+        return new TarnException(code, "The log did not take the write: " + hint + why, cause);
     }
 
     private static TarnException unknown(Exception cause) {
@@ -190,6 +191,8 @@ final class Appender implements AutoCloseable {
             if (Thread.currentThread() == thread) {
                 // The producer calls back inside send() only when it has not queued the record.
                 refusal = failure;
+            } else if (failure instanceof AuthorizationException) {
+                result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
             } else if (saved.hasOffset()) {

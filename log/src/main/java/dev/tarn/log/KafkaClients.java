@@ -2,6 +2,7 @@ package dev.tarn.log;
 
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -59,7 +61,9 @@ public final class KafkaClients {
 
     Consumer<byte[], byte[]> consumer(Lane lane, String region) {
         Map<String, Object> settings = common(lane);
-        settings.put(ConsumerConfig.CLIENT_RACK_CONFIG, region);
+        settings.put(
+                ConsumerConfig.CLIENT_RACK_CONFIG,
+                cluster.kafka() == null ? region : cluster.kafka().rackOf(region));
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
@@ -80,10 +84,7 @@ public final class KafkaClients {
     }
 
     private Map<String, Object> common(Lane lane) {
-        List<String> brokers =
-                cluster.nodes(Role.LOG).stream().map(NodeConfig::address).toList();
         Map<String, Object> settings = new HashMap<>();
-        settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
         settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, lane.requestTimeoutMs);
         settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1000);
         settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 1500);
@@ -93,6 +94,29 @@ public final class KafkaClients {
         settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, KafkaLayout.SOCKET_BUFFER_BYTES);
         settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
         settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        settings.putAll(connection());
+        return settings;
+    }
+
+    /** Where the brokers are, and how to log in. */
+    private Map<String, Object> connection() {
+        Map<String, Object> settings = new HashMap<>();
+        ExistingKafka existing = cluster.kafka();
+        if (existing != null) {
+            settings.putAll(existing.properties());
+            settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, existing.bootstrap());
+            return settings;
+        }
+        List<String> brokers =
+                cluster.nodes(Role.LOG).stream().map(NodeConfig::address).toList();
+        settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
+        if (cluster.security() != null) {
+            settings.putAll(KafkaTls.settings(cluster.security()));
+            // As a class, since Kafka would look the name up in whatever class loader the thread has.
+            settings.put(SslConfigs.SSL_ENGINE_FACTORY_CLASS_CONFIG, KafkaTls.class);
+            settings.put(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "SSL");
+            settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, KafkaTls.MAX_SETUP_MS);
+        }
         return settings;
     }
 }

@@ -28,6 +28,7 @@ public final class KafkaLayout {
     public static final int SOCKET_BUFFER_BYTES = -1;
 
     private final List<List<NodeConfig>> brokersByRegion;
+    private final int regionsWithCopies;
     private final String prefix;
     private final Pattern names;
 
@@ -36,8 +37,11 @@ public final class KafkaLayout {
                 .map(region -> cluster.nodes(Role.LOG, region))
                 .filter(brokers -> !brokers.isEmpty())
                 .toList();
-        if (brokersByRegion.isEmpty()) {
-            throw new TarnException(ErrorCode.INVALID, "The cluster has no log node");
+        regionsWithCopies = cluster.kafka() == null
+                ? brokersByRegion.size()
+                : cluster.regions().size();
+        if (regionsWithCopies == 0) {
+            throw new TarnException(ErrorCode.INVALID, "The cluster has neither a log node nor a [kafka] table");
         }
         if (brokers().stream().map(KafkaLayout::brokerId).distinct().count()
                 < brokers().size()) {
@@ -66,7 +70,7 @@ public final class KafkaLayout {
 
     /** How many regions must have a record on disk before it is acknowledged. */
     public int majority() {
-        return brokersByRegion.size() / 2 + 1;
+        return regionsWithCopies / 2 + 1;
     }
 
     public String name(Topic topic) {
@@ -79,7 +83,7 @@ public final class KafkaLayout {
     }
 
     /** Empty for a topic that is not this cluster's. */
-    Optional<Topic> parse(String name) {
+    public Optional<Topic> parse(String name) {
         Matcher match = names.matcher(name);
         if (!match.matches()) {
             return Optional.empty();
@@ -94,16 +98,23 @@ public final class KafkaLayout {
         return Long.parseUnsignedLong(match.group(group), 16);
     }
 
+    /** Of the cluster's own log nodes. */
+    List<List<Integer>> brokerIdsByRegion() {
+        return brokersByRegion.stream()
+                .map(brokers -> brokers.stream().map(KafkaLayout::brokerId).toList())
+                .toList();
+    }
+
     /** One broker of each region, the preferred leader first. Copies and leaders both go round evenly. */
-    List<Integer> replicas(Topic topic, int partition) {
-        int regions = brokersByRegion.size();
+    static List<Integer> replicas(List<List<Integer>> idsByRegion, Topic topic, int partition) {
+        int regions = idsByRegion.size();
         long turn = ((topic.datasetId() ^ topic.pushId()) >>> 32) + partition;
         List<Integer> replicas = new ArrayList<>();
         for (int i = 0; i < regions; i++) {
-            List<NodeConfig> brokers = brokersByRegion.get((int) ((turn + i) % regions));
+            List<Integer> brokers = idsByRegion.get((int) ((turn + i) % regions));
             // Without the shift, a region with as many brokers as there are regions would lead from only one.
             long shift = turn / leastCommonMultiple(regions, brokers.size());
-            replicas.add(brokerId(brokers.get((int) ((turn + shift) % brokers.size()))));
+            replicas.add(brokers.get((int) ((turn + shift) % brokers.size())));
         }
         return replicas;
     }

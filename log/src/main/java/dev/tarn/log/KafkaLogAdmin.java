@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ExistingKafka;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -32,8 +34,10 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /** Manages the log's topics. It connects at first use. A call that fails with UNAVAILABLE may have taken effect. */
@@ -41,13 +45,16 @@ public final class KafkaLogAdmin implements LogAdmin {
     /** Kafka refuses to create more than 10,000 in one request. */
     private static final int PARTITIONS_PER_REQUEST = 4096;
 
+    private final ClusterConfig cluster;
     private final KafkaLayout layout;
     private final KafkaClients clients;
     private final ExecutorService thread =
             Executors.newSingleThreadExecutor(task -> Threads.daemon("tarn-log-admin", task));
     private volatile @Nullable Admin admin;
+    private volatile boolean settingsChecked;
 
     public KafkaLogAdmin(ClusterConfig cluster) {
+        this.cluster = cluster;
         layout = new KafkaLayout(cluster);
         clients = new KafkaClients(cluster);
     }
@@ -58,27 +65,53 @@ public final class KafkaLogAdmin implements LogAdmin {
             return CompletableFuture.failedFuture(new TarnException(
                     ErrorCode.INVALID, "A log needs 1 to " + Limits.PARTITIONS + " partitions, not " + partitions));
         }
+        return brokers().thenCompose(brokers -> create(brokers, topic, partitions));
+    }
+
+    /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
+    public CompletableFuture<?> check() {
+        return brokers();
+    }
+
+    /** Their ids by region. An existing Kafka is asked each time, and its settings are checked until they pass. */
+    private CompletableFuture<List<List<Integer>>> brokers() {
+        ExistingKafka existing = cluster.kafka();
+        if (existing == null) {
+            return CompletableFuture.completedFuture(layout.brokerIdsByRegion());
+        }
+        return run(kafka -> {
+            KafkaSurvey survey = new KafkaSurvey(kafka, existing, cluster.regions(), layout);
+            return settingsChecked
+                    ? survey.brokersByRegion()
+                    : survey.checkSettings()
+                            .thenRun(() -> settingsChecked = true)
+                            .thenCompose(unused -> survey.brokersByRegion());
+        });
+    }
+
+    private CompletableFuture<Void> create(List<List<Integer>> brokers, Topic topic, int partitions) {
         List<List<Integer>> steps =
                 Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
-        CompletableFuture<Void> done = createFirst(topic, steps.get(0));
+        CompletableFuture<Void> done = createFirst(brokers, topic, steps.get(0));
         for (List<Integer> step : steps.subList(1, steps.size())) {
-            done = done.thenCompose(unused -> grow(topic, step));
+            done = done.thenCompose(unused -> grow(brokers, topic, step));
         }
         return done;
     }
 
-    private CompletableFuture<Void> createFirst(Topic topic, List<Integer> partitions) {
+    private CompletableFuture<Void> createFirst(List<List<Integer>> brokers, Topic topic, List<Integer> partitions) {
         Map<Integer, List<Integer>> assignment = partitions.stream()
-                .collect(Collectors.toMap(partition -> partition, partition -> layout.replicas(topic, partition)));
+                .collect(Collectors.toMap(
+                        partition -> partition, partition -> KafkaLayout.replicas(brokers, topic, partition)));
         NewTopic request = new NewTopic(layout.name(topic), assignment).configs(layout.topicSettings(topic));
         return change(kafka -> kafka.createTopics(List.of(request)).all(), TopicExistsException.class);
     }
 
-    private CompletableFuture<Void> grow(Topic topic, List<Integer> partitions) {
+    private CompletableFuture<Void> grow(List<List<Integer>> brokers, Topic topic, List<Integer> partitions) {
         NewPartitions request = NewPartitions.increaseTo(
                 partitions.get(0) + partitions.size(),
                 partitions.stream()
-                        .map(partition -> layout.replicas(topic, partition))
+                        .map(partition -> KafkaLayout.replicas(brokers, topic, partition))
                         .toList());
         return change(
                 kafka -> kafka.createPartitions(Map.of(layout.name(topic), request))
@@ -161,9 +194,13 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     private <T> CompletableFuture<T> call(Function<Admin, KafkaFuture<T>> request) {
+        return run(request.andThen(KafkaFuture::toCompletionStage));
+    }
+
+    private <T> CompletableFuture<T> run(Function<Admin, CompletionStage<T>> request) {
         try {
             return CompletableFuture.supplyAsync(() -> request.apply(connect()), thread)
-                    .thenCompose(KafkaFuture::toCompletionStage)
+                    .thenCompose(answer -> answer)
                     .exceptionally(failure -> {
                         throw translate(failure instanceof CompletionException ? failure.getCause() : failure);
                     });
@@ -181,13 +218,18 @@ public final class KafkaLogAdmin implements LogAdmin {
         return connected;
     }
 
-    private static TarnException translate(@Nullable Throwable cause) {
+    static TarnException translate(@Nullable Throwable cause) {
+        if (cause instanceof TarnException known) {
+            return known;
+        }
         ErrorCode code = ErrorCode.UNAVAILABLE;
         if (cause instanceof AuthenticationException) {
             code = ErrorCode.UNAUTHENTICATED;
         } else if (cause instanceof AuthorizationException) {
             code = ErrorCode.FORBIDDEN;
-        } else if (cause instanceof OffsetOutOfRangeException) {
+        } else if (cause instanceof OffsetOutOfRangeException
+                || cause instanceof UnsupportedVersionException
+                || cause instanceof PolicyViolationException) {
             code = ErrorCode.INVALID;
         }
         return new TarnException(code, "A request to the log failed: " + cause, cause);

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,6 +155,12 @@ final class Reader implements AutoCloseable {
                     confirmLater(consumer, cursor(partition));
                 }
             }
+        } catch (TopicAuthorizationException denied) {
+            TarnException failure =
+                    new TarnException(ErrorCode.FORBIDDEN, "The user lacks the read right on the dataset", denied);
+            assigned.values().stream()
+                    .filter(cursor -> denied.unauthorizedTopics().contains(cursor.partition.topic()))
+                    .forEach(cursor -> cursor.fail(failure));
         } catch (OffsetOutOfRangeException outside) {
             outside.partitions().forEach(partition -> explainOutOfRange(consumer, cursor(partition)));
         }

@@ -27,7 +27,7 @@ class KafkaLayoutTest {
         Multiset<Integer> copies = HashMultiset.create();
         Multiset<Integer> leaders = HashMultiset.create();
         for (int partition = 0; partition < 720; partition++) {
-            List<Integer> replicas = layout.replicas(Topic.stream(-77), partition);
+            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), Topic.stream(-77), partition);
             assertThat(replicas.stream().map(regions::get)).containsExactlyInAnyOrderElementsOf(REGIONS);
             copies.addAll(replicas);
             leaders.add(replicas.get(0));

@@ -39,6 +39,7 @@ final class Connection {
 
     private final String address;
     private final String clusterId;
+    private final @Nullable Tls tls;
     private final EventLoop loop;
     private final Queue<Request<?>> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -48,9 +49,10 @@ final class Connection {
     private boolean sweepScheduled;
     private long silentSinceMs = NOT_WAITING;
 
-    Connection(String address, String clusterId, EventLoop loop) {
+    Connection(String address, String clusterId, @Nullable Tls tls, EventLoop loop) {
         this.address = address;
         this.clusterId = clusterId;
+        this.tls = tls;
         this.loop = loop;
     }
 
@@ -88,7 +90,7 @@ final class Connection {
                 .channel(Sockets.clientChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
-                .handler(new Replies())
+                .handler(tls == null ? new Replies() : tls.callTo(target, new Replies()))
                 .connect(target.getHost(), target.getPort());
         connecting = attempt;
         attempt.addListener(done -> {

@@ -11,10 +11,12 @@ import io.netty.channel.EventLoopGroup;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps two connections to each node, so that a get never waits behind a large call. */
 public final class NettyTransport implements Transport, AutoCloseable {
     private final ClusterConfig cluster;
+    private final @Nullable Tls tls;
     private final EventLoopGroup eventLoops;
     private final ThreadLoop loop = new ThreadLoop("tarn-loop");
     private final Map<String, Connection> forCalls = new ConcurrentHashMap<>();
@@ -22,6 +24,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     public NettyTransport(ClusterConfig cluster, int threads) {
         this.cluster = cluster;
+        this.tls = Tls.of(cluster);
+        if (tls != null) {
+            tls.prepareToCall();
+        }
         this.eventLoops = Sockets.eventLoops("tarn-caller", threads);
     }
 
@@ -49,7 +55,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Connection known = connections.get(address);
         return known != null
                 ? known
-                : connections.computeIfAbsent(address, key -> new Connection(key, cluster.id(), eventLoops.next()));
+                : connections.computeIfAbsent(
+                        address, key -> new Connection(key, cluster.id(), tls, eventLoops.next()));
     }
 
     @Override

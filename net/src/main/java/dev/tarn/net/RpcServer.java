@@ -5,6 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.CallHandler;
+import dev.tarn.security.CallRules;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,10 +14,20 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import java.net.InetSocketAddress;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Listens for Tarn's protocol. */
 public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+    /** @param datasetNames by id, for checking a caller's rights */
+    public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
+        private Services behind(Tls tls, Channel channel) {
+            Gate gate = new Gate(tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);
+            return new Services(gate, gate, datasetNames);
+        }
+    }
 
     private final EventLoopGroup eventLoops;
     private final Channel listener;
@@ -30,15 +41,17 @@ public final class RpcServer implements AutoCloseable {
     public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls) {
         GetService noGets = (request, exchange) ->
                 exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
-        return start(cluster, listen, port, calls, noGets, 1);
+        return start(cluster, listen, port, new Services(calls, noGets, id -> null), 1, Capacity.forThisHeap());
     }
 
-    public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls, GetService gets) {
-        return start(cluster, listen, port, calls, gets, Runtime.getRuntime().availableProcessors());
+    public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services) {
+        int threads = Runtime.getRuntime().availableProcessors();
+        return start(cluster, listen, port, services, threads, Capacity.forThisHeap());
     }
 
-    private static RpcServer start(
-            ClusterConfig cluster, String listen, int port, CallHandler calls, GetService gets, int threads) {
+    static RpcServer start(
+            ClusterConfig cluster, String listen, int port, Services services, int threads, Capacity capacity) {
+        Tls tls = Tls.of(cluster);
         EventLoopGroup eventLoops = Sockets.eventLoops("tarn-listener", threads);
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
@@ -49,7 +62,8 @@ public final class RpcServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new ServedConnection(cluster.id(), calls, gets));
+                        Services allowed = tls == null ? services : services.behind(tls, channel);
+                        channel.pipeline().addLast(new ServedConnection(cluster.id(), allowed, channel, capacity));
                     }
                 })
                 .bind(listen, port)

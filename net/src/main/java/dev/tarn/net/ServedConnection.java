@@ -7,10 +7,12 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.CallHandler;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,24 +31,33 @@ final class ServedConnection extends Frames.Reader {
 
     private static final Reply SHED =
             Frames.toReply(new TarnException(ErrorCode.OVERLOADED, "The server has more reads than it can finish"));
+    /** What an unanswered call is taken to hold, beyond its own size. */
+    private static final int CALL_OVERHEAD_BYTES = 512;
 
     private final String clusterId;
     private final CallHandler calls;
     private final GetService gets;
+    private final Buffers.Share share;
+    private final int maxRequestBytes;
+    private final boolean seated;
+    private volatile long lastUsedNanos = System.nanoTime();
     private boolean greeted;
     private boolean reading;
     private int unflushedBytes;
     private @Nullable Future<?> stallTimer;
 
-    ServedConnection(String clusterId, CallHandler calls, GetService gets) {
+    ServedConnection(String clusterId, RpcServer.Services services, Channel channel, Capacity capacity) {
         this.clusterId = clusterId;
-        this.calls = calls;
-        this.gets = gets;
+        calls = services.calls();
+        gets = services.gets();
+        share = capacity.buffers().shareOf(channel);
+        maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
+        seated = capacity.seats().take(channel, () -> lastUsedNanos);
     }
 
     @Override
     int maxBodyBytes() {
-        return greeted ? Frames.MAX_BODY_BYTES : Frames.MAX_HELLO_BYTES;
+        return greeted ? maxRequestBytes : Frames.MAX_HELLO_BYTES;
     }
 
     @Override
@@ -73,13 +84,22 @@ final class ServedConnection extends Frames.Reader {
                         exchange.send(SHED);
                     }
                 }
-                case Frames.CALL ->
-                    calls.handle(Frames.parse(Call.parser(), body)).whenComplete(exchange::answer);
+                case Frames.CALL -> call(body, exchange);
                 default -> throw new TarnException(ErrorCode.INVALID, "Unknown frame type " + type);
             }
         } catch (RuntimeException e) {
             exchange.fail(TarnException.from(e));
         }
+    }
+
+    private void call(ByteBuf body, Exchange exchange) {
+        long bytes = (long) body.readableBytes() + CALL_OVERHEAD_BYTES;
+        CompletableFuture<Reply> answer = calls.handle(Frames.parse(Call.parser(), body));
+        share.addCallBytes(bytes);
+        answer.whenComplete((reply, failure) -> {
+            share.addCallBytes(-bytes);
+            exchange.answer(reply, failure);
+        });
     }
 
     @Override
@@ -89,11 +109,20 @@ final class ServedConnection extends Frames.Reader {
         reading = false;
         unflushedBytes = 0;
         context.flush();
+        share.setPartialBytes(actualReadableBytes());
+        if (greeted) {
+            lastUsedNanos = System.nanoTime();
+        }
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        setStalled(context, true);
+        if (seated) {
+            setStalled(context, true);
+        } else {
+            // Without a word, which would cost a TLS handshake. The caller goes on to another node.
+            context.close();
+        }
     }
 
     @Override
@@ -187,6 +216,7 @@ final class ServedConnection extends Frames.Reader {
                 }
             } else {
                 context.writeAndFlush(frame, context.voidPromise());
+                share.update();
             }
         }
     }

@@ -45,7 +45,8 @@ public final class ServerNode implements AutoCloseable {
         ReadService reads = new ReadService(catalog, loop, meters);
         core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros);
         parts.register(this::closeCore);
-        RpcServer listener = RpcServer.start(cluster, node.listen(), node.port(), core, reads);
+        RpcServer listener = RpcServer.start(
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf));
         parts.register(listener::close);
     }
 

@@ -33,8 +33,9 @@ public final class TarnPush implements AutoCloseable {
     private @Nullable PushResult result;
     private boolean ended;
 
-    TarnPush(String clusterFile, @Nullable String region, String dataset, AsOf asOf) {
-        this.cluster = ClusterFile.read(Path.of(clusterFile));
+    TarnPush(String clusterFile, @Nullable String user, @Nullable String region, String dataset, AsOf asOf) {
+        ClusterConfig read = ClusterFile.read(Path.of(clusterFile));
+        this.cluster = user == null ? read : read.asUser(user);
         this.region = region == null ? cluster.regions().get(0) : region;
         this.client = TarnClient.connect(cluster, this.region);
         try {
@@ -47,7 +48,12 @@ public final class TarnPush implements AutoCloseable {
 
     /** Takes the cut at the stream's present end. Only the driver needs the cluster file. */
     public static TarnPush begin(String clusterFile, String region, String dataset) {
-        TarnPush push = new TarnPush(clusterFile, region, dataset, AsOf.NOW);
+        return begin(clusterFile, null, region, dataset);
+    }
+
+    /** As a user of a secure cluster, whose files the executors must have at the same paths as the driver. */
+    public static TarnPush begin(String clusterFile, @Nullable String user, String region, String dataset) {
+        TarnPush push = new TarnPush(clusterFile, user, region, dataset, AsOf.NOW);
         UNCLAIMED.put(push.id(), push);
         return push;
     }

@@ -10,7 +10,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
 
-    private static final List<String> TO_BEGIN = List.of("cluster", "region", "dataset", "asOf");
+    private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
     private static final List<String> TO_SEAL = List.of("hold", "confirm");
 
     WriteOptions {
@@ -30,7 +30,7 @@ record WriteOptions(CaseInsensitiveStringMap given) {
             return TarnPush.claim(require(PUSH));
         }
         AsOf asOf = given.containsKey("asOf") ? AsOf.parse(require("asOf")) : AsOf.DEFAULT;
-        return new TarnPush(require("cluster"), given.get("region"), require("dataset"), asOf);
+        return new TarnPush(require("cluster"), given.get("user"), given.get("region"), require("dataset"), asOf);
     }
 
     private String require(String option) {

@@ -8,12 +8,14 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A three-region cluster of real processes, for {@code *IT} classes. Its logs stay in the module's target/clusters. */
@@ -23,9 +25,9 @@ public final class TestCluster implements AutoCloseable {
     private final Path dir;
     private final LocalCluster local;
 
-    private TestCluster(Path dir, int serversPerRegion) {
+    private TestCluster(Path dir) {
         this.dir = dir;
-        this.local = LocalCluster.create(dir, Layout.onFreePorts(serversPerRegion));
+        this.local = LocalCluster.open(dir);
         local.tieToThisProcess();
     }
 
@@ -56,9 +58,23 @@ public final class TestCluster implements AutoCloseable {
 
     /** A cluster of the caller's own, with nothing started yet. */
     public static TestCluster create(int serversPerRegion) {
+        return create(serversPerRegion, UnaryOperator.identity());
+    }
+
+    /** As {@link #create(int)}, with certificates and the user admin. */
+    public static TestCluster createSecure(int serversPerRegion) {
+        TestCluster plain = create(serversPerRegion);
+        plain.tarn("security", "init");
+        return new TestCluster(plain.dir);
+    }
+
+    /** As {@link #create(int)}, with a chance to change the cluster file. */
+    public static TestCluster create(int serversPerRegion, UnaryOperator<ClusterConfig> adjust) {
         try {
             Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
-            return new TestCluster(Files.createTempDirectory(parent, "cluster"), serversPerRegion);
+            Path dir = Files.createTempDirectory(parent, "cluster");
+            LocalCluster.create(dir, Layout.onFreePorts(serversPerRegion), adjust);
+            return new TestCluster(dir);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -78,8 +94,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** Such as {@code http://127.0.0.1:24012}. */
     public URI gateway(String region) {
-        return URI.create(
-                "http://" + config().nodes(Role.GATEWAY, region).get(0).address());
+        NodeConfig gateway = config().nodes(Role.GATEWAY, region).get(0);
+        return URI.create(local.node(gateway.name()).scheme() + gateway.address());
     }
 
     /** Runs {@code tarn ARGS --json}, which must succeed, and returns its document. */

@@ -3,14 +3,48 @@ package dev.tarn.protocol.config;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.Serializable;
+import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster file says.
  *
  * @param id random, so that no disk or topic is taken for another cluster's
+ * @param security null for a cluster without TLS or users
+ * @param kafka null when the cluster's own log nodes hold the log
  */
-public record ClusterConfig(String id, List<NodeConfig> nodes) implements Serializable {
+public record ClusterConfig(
+        String id,
+        List<NodeConfig> nodes,
+        @Nullable SecurityConfig security,
+        @Nullable ExistingKafka kafka) implements Serializable {
+    public ClusterConfig(String id, List<NodeConfig> nodes) {
+        this(id, nodes, null, null);
+    }
+
+    /** With its certificates in this folder. */
+    public ClusterConfig securedBy(Path dir) {
+        return new ClusterConfig(
+                id, nodes, SecurityConfig.in(dir.toAbsolutePath().normalize().toString()), kafka);
+    }
+
+    /** For connecting as this user. A plain cluster has no users, and stays as it is. */
+    public ClusterConfig asUser(String name) {
+        return as(name, false);
+    }
+
+    /** For connecting and listening as this node. */
+    public ClusterConfig asNode(String name) {
+        return as(name, true);
+    }
+
+    private ClusterConfig as(String name, boolean isNode) {
+        return security == null
+                ? this
+                : new ClusterConfig(id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka);
+    }
+
     /** In the order of the file. */
     public List<String> regions() {
         return nodes.stream().map(NodeConfig::region).distinct().toList();

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -18,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Reads and writes the TOML file that lists a cluster's nodes. */
@@ -52,12 +56,29 @@ public final class ClusterFile {
     /** Replaces the file in one step. Folders below the file's are written as relative, so that all can move. */
     public static void write(Path file, ClusterConfig cluster) throws IOException {
         StringBuilder text = new StringBuilder("format = " + FORMAT + "\nid = " + quote(cluster.id()) + "\n");
+        if (cluster.security() != null) {
+            text.append("security = " + quotePath(cluster.security().dir(), folderOf(file)) + "\n");
+        }
+        if (cluster.kafka() != null) {
+            text.append("\n[kafka]\nbootstrap = " + quote(cluster.kafka().bootstrap()) + "\n");
+            text.append(format("kafka.racks", cluster.kafka().racks()));
+            text.append(format("kafka.properties", cluster.kafka().properties()));
+        }
         for (NodeConfig node : cluster.nodes()) {
             text.append(format(node, folderOf(file)));
         }
+        replace(file, text);
+    }
+
+    private static void replace(Path file, CharSequence text) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
-        Files.writeString(draft, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        if (Files.exists(file)) {
+            // For its mode, since Kafka's properties may hold a password.
+            Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        Files.writeString(
+                draft, text, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -68,14 +89,34 @@ public final class ClusterFile {
             throw new IllegalArgumentException(
                     "format " + format + " needs a newer Tarn; this release reads format " + FORMAT);
         }
-        top.allowOnly(List.of("format", "id", "nodes"));
+        top.allowOnly(List.of("format", "id", "security", "kafka", "nodes"));
         List<NodeConfig> nodes = new ArrayList<>();
         for (JsonNode table : top.tables("nodes")) {
             String label = "node " + table.path("name").asText("number " + (nodes.size() + 1));
             nodes.add(parseNode(new Settings(table, label), folder));
         }
         NodeClashes.check(nodes);
-        return new ClusterConfig(top.name("id"), List.copyOf(nodes));
+        ExistingKafka kafka = root.has("kafka") ? parseKafka(new Settings(root.path("kafka"), "[kafka]"), nodes) : null;
+        ClusterConfig cluster = new ClusterConfig(top.name("id"), List.copyOf(nodes), null, kafka);
+        return root.has("security") ? cluster.securedBy(folder.resolve(top.text("security"))) : cluster;
+    }
+
+    private static ExistingKafka parseKafka(Settings kafka, List<NodeConfig> nodes) {
+        kafka.allowOnly(List.of("bootstrap", "racks", "properties"));
+        if (nodes.stream().anyMatch(node -> node.role() == Role.LOG)) {
+            throw new IllegalArgumentException("a cluster with a [kafka] table has no log nodes");
+        }
+        ImmutableMap<String, String> racks = kafka.texts("racks");
+        if (racks.isEmpty()) {
+            racks = Maps.toMap(Lists.transform(nodes, NodeConfig::region), region -> region);
+        }
+        return new ExistingKafka(kafka.text("bootstrap"), racks, kafka.texts("properties"));
+    }
+
+    /** Adds the setting that makes a cluster secure, and keeps the rest of the file as it was written. */
+    public static void addSecurity(Path file, String dir) throws IOException {
+        String text = Files.readString(file).replace(BYTE_ORDER_MARK, "");
+        replace(file, "security = " + quote(dir) + "\n" + text);
     }
 
     private static NodeConfig parseNode(Settings node, Path folder) {
@@ -97,7 +138,6 @@ public final class ClusterFile {
     }
 
     private static String format(NodeConfig node, Path folder) {
-        Path dir = Path.of(node.dir());
         return "\n[[nodes]]"
                 + "\nname = " + quote(node.name())
                 + "\nrole = " + quote(node.role())
@@ -106,8 +146,19 @@ public final class ClusterFile {
                 + "\nhost = " + quote(node.host())
                 + (node.listen().equals(node.host()) ? "" : "\nlisten = " + quote(node.listen()))
                 + "\nport = " + node.port()
-                + "\ndir = " + quote(dir.startsWith(folder) ? folder.relativize(dir) : dir)
+                + "\ndir = " + quotePath(node.dir(), folder)
                 + "\n";
+    }
+
+    private static String format(String name, Map<String, String> table) {
+        StringBuilder text = new StringBuilder("\n[" + name + "]\n");
+        table.forEach((key, value) -> text.append(quote(key) + " = " + quote(value) + "\n"));
+        return text.toString();
+    }
+
+    private static String quotePath(String path, Path folder) {
+        Path dir = Path.of(path);
+        return quote(dir.startsWith(folder) ? folder.relativize(dir) : dir);
     }
 
     private static String quote(Object value) {

@@ -1,6 +1,7 @@
 package dev.tarn.protocol.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -52,6 +53,22 @@ record Settings(JsonNode table, String label) {
             throw wrong(key, "a whole number from " + min + " to " + max);
         }
         return value.asInt();
+    }
+
+    /** An optional table of plain values. An error never quotes one, since it may be a password. */
+    ImmutableMap<String, String> texts(String key) {
+        if (table.has(key) && !table.path(key).isObject()) {
+            throw new IllegalArgumentException(label + " needs a table for \"" + key + "\"");
+        }
+        ImmutableMap.Builder<String, String> texts = ImmutableMap.builder();
+        table.path(key).forEachEntry((name, value) -> {
+            if (!value.isValueNode()) {
+                throw new IllegalArgumentException(
+                        label + " needs a plain value for " + key + "." + name + "; put a name with dots in quotes");
+            }
+            texts.put(name, value.asText());
+        });
+        return texts.buildOrThrow();
     }
 
     Iterable<JsonNode> tables(String key) {

@@ -54,6 +54,11 @@ public final class RequestCodec {
         }
     }
 
+    /** Without reading the rest. A request that is too short to say gives 0, which is no dataset's id. */
+    public static long datasetIdOf(ByteBuf in) {
+        return in.readableBytes() < Long.BYTES ? 0 : in.getLong(in.readerIndex());
+    }
+
     /** Reads a request, whose parts the other methods then give. Leaves the buffer's indexes as they are. */
     public void read(ByteBuf in) {
         int length = in.readableBytes();

@@ -19,6 +19,11 @@ public final class Catalog {
         return datasets.get(id);
     }
 
+    public @Nullable String nameOf(long id) {
+        DatasetView view = dataset(id);
+        return view == null ? null : view.dataset().getSpec().getName();
+    }
+
     /** The listener runs on the server's loop after any replica's position, versions or readiness has changed. */
     public void onChange(Runnable listener) {
         listeners.add(listener);

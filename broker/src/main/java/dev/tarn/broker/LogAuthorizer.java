@@ -1,0 +1,76 @@
+package dev.tarn.broker;
+
+import com.google.common.collect.Maps;
+import dev.tarn.security.Caller;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.apache.kafka.common.Endpoint;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.server.authorizer.AclCreateResult;
+import org.apache.kafka.server.authorizer.AclDeleteResult;
+import org.apache.kafka.server.authorizer.Action;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.apache.kafka.server.authorizer.AuthorizationResult;
+import org.apache.kafka.server.authorizer.Authorizer;
+import org.apache.kafka.server.authorizer.AuthorizerServerInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Has Kafka enforce {@link LogRights}, so that there are no ACLs to keep in step with them. */
+public final class LogAuthorizer implements Authorizer {
+    /** Static, because Kafka makes its authorizers from a class name. A process runs one log node. */
+    private static volatile @Nullable LogRights installed;
+
+    private final LogRights rights = Objects.requireNonNull(installed);
+
+    static void install(LogRights rights) {
+        installed = rights;
+    }
+
+    @Override
+    public List<AuthorizationResult> authorize(AuthorizableRequestContext request, List<Action> actions) {
+        Optional<Caller> caller = rights.caller(request);
+        return actions.stream()
+                .map(action -> caller.isPresent() && rights.allow(caller.get(), request, action)
+                        ? AuthorizationResult.ALLOWED
+                        : AuthorizationResult.DENIED)
+                .toList();
+    }
+
+    @Override
+    public Map<Endpoint, ? extends CompletionStage<Void>> start(AuthorizerServerInfo server) {
+        return Maps.toMap(server.endpoints(), _ -> CompletableFuture.completedFuture(null));
+    }
+
+    @Override
+    public List<? extends CompletionStage<AclCreateResult>> createAcls(
+            AuthorizableRequestContext request, List<AclBinding> bindings) {
+        throw noAcls();
+    }
+
+    @Override
+    public List<? extends CompletionStage<AclDeleteResult>> deleteAcls(
+            AuthorizableRequestContext request, List<AclBindingFilter> filters) {
+        throw noAcls();
+    }
+
+    @Override
+    public Iterable<AclBinding> acls(AclBindingFilter filter) {
+        return List.of();
+    }
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+
+    private static InvalidRequestException noAcls() {
+        return new InvalidRequestException("Tarn's log has no ACLs. Set rights with `tarn security user`");
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tarn.broker;
+
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.States;
+import dev.tarn.security.Caller;
+import dev.tarn.security.Keyring;
+import dev.tarn.security.Right;
+import dev.tarn.security.Rights;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.server.authorizer.Action;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+
+/**
+ * What a caller may do in Kafka. A user may list topics, and read or append to those of its datasets. All else, the
+ * control log included, is for nodes.
+ *
+ * @param state says which dataset a topic belongs to
+ */
+record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> state) {
+    Optional<Caller> caller(AuthorizableRequestContext request) {
+        return keyring.keys().access().withSubject(request.principal().getName());
+    }
+
+    boolean allow(Caller caller, AuthorizableRequestContext request, Action action) {
+        if (caller.isNode()) {
+            return true;
+        }
+        ResourcePattern resource = action.resourcePattern();
+        if (resource.resourceType() != ResourceType.TOPIC) {
+            return action.operation() == AclOperation.IDEMPOTENT_WRITE;
+        }
+        return switch (action.operation()) {
+            case DESCRIBE -> true;
+            case READ -> request.requestType() == ApiKeys.FETCH.id && allow(caller, Right.READ, resource.name());
+            case WRITE -> request.requestType() == ApiKeys.PRODUCE.id && allow(caller, Right.WRITE, resource.name());
+            default -> false;
+        };
+    }
+
+    private boolean allow(Caller caller, Right right, String topicName) {
+        Topic topic = layout.parse(topicName).orElse(Topic.CONTROL);
+        if (topic.kind() == Topic.Kind.CONTROL) {
+            return false;
+        }
+        if (caller.may(right, Rights.EVERYTHING)) {
+            return true;
+        }
+        ClusterState known = state.get();
+        Optional<Dataset> dataset = States.dataset(known, topic.datasetId());
+        if (dataset.isEmpty() && !known.getRetiredIdsList().contains(topic.datasetId())) {
+            // A refusal would be final. This fails the request in a way that Kafka's clients retry.
+            throw new NotLeaderOrFollowerException("This log node has not yet heard of the dataset of " + topicName);
+        }
+        return dataset.isPresent() && caller.may(right, dataset.get().getSpec().getName());
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tarn.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.security.Authority;
+import dev.tarn.security.Rights;
+import dev.tarn.security.SecurityFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes the files of a cluster's security folder. It talks to no node: each reads its own copy every second. */
+@Command(
+        name = "security",
+        description = "Make and rotate certificates, and set users' rights.",
+        subcommands = {
+            SecurityCommand.Init.class,
+            SecurityCommand.User.class,
+            SecurityCommand.Users.class,
+            SecurityCommand.Remove.class,
+            SecurityCommand.NewAuthority.class,
+            SecurityCommand.Renew.class,
+            SecurityCommand.Retire.class
+        })
+final class SecurityCommand {
+    private static final String FOLDER = "security";
+
+    /** Makes what the cluster lacks to be secure, and has its file say so. */
+    static SecurityFolder secure(Path clusterFile) throws IOException {
+        ClusterConfig cluster = ClusterFile.read(clusterFile);
+        boolean wasPlain = cluster.security() == null;
+        Authority authority = new Authority(wasPlain ? cluster.securedBy(clusterFile.resolveSibling(FOLDER)) : cluster);
+        try {
+            authority.init();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Can't make the certificates: " + e.getMessage(), e);
+        }
+        if (wasPlain) {
+            ClusterFile.addSecurity(clusterFile, FOLDER);
+        }
+        return authority.folder();
+    }
+
+    @Command(name = "init", description = "Make the authority, the user admin, and each certificate that a node lacks.")
+    static final class Init extends Subcommand {
+        @Override
+        void run() throws IOException {
+            Path dir = secure(clusterFile()).dir();
+            print(
+                    Output.object().put("dir", dir.toString()),
+                    "The certificates are in " + dir + ". Give each node the cluster file, ca.pem, access.json and its"
+                            + " own file from nodes/. Keep ca-key.pem to yourself.");
+        }
+    }
+
+    abstract static class Change extends Subcommand {
+        /** Returns what the operator must do next. */
+        abstract String apply(Authority authority) throws IOException, GeneralSecurityException;
+
+        @Override
+        final void run() throws IOException, GeneralSecurityException {
+            Authority authority = new Authority(cluster());
+            String next = apply(authority);
+            print(
+                    Output.object()
+                            .put("dir", authority.folder().dir().toString())
+                            .put("next", next),
+                    next);
+        }
+    }
+
+    @Command(name = "user", description = "Add a user, or replace a user's rights.")
+    static final class User extends Change {
+        @Parameters(paramLabel = "NAME", description = "The user.")
+        String name;
+
+        @Option(names = "--read", paramLabel = "DATASET", split = ",", description = "Names, or patterns like 'ads.*'.")
+        List<String> read = new ArrayList<>();
+
+        @Option(names = "--write", paramLabel = "DATASET", split = ",", description = "May write and push, not read.")
+        List<String> write = new ArrayList<>();
+
+        @Option(names = "--admin", paramLabel = "DATASET", split = ",", description = "May do all; '*' is the cluster.")
+        List<String> admin = new ArrayList<>();
+
+        @Override
+        String apply(Authority authority) throws IOException, GeneralSecurityException {
+            authority.setUser(name, checkUsage(() -> Rights.checked(read, write, admin)));
+            return "Copy access.json to every node. The certificate of " + name + " is "
+                    + authority.folder().identity(name, false) + ", and the password for gateways is in "
+                    + authority.folder().password(name) + ".";
+        }
+    }
+
+    @Command(name = "users", description = "List the users and their rights.")
+    static final class Users extends Subcommand {
+        @Override
+        void run() throws IOException {
+            Listing users = new Listing("users", "name", "read", "write", "admin", "credentials");
+            new Authority(cluster()).access().users().forEach((name, user) -> {
+                ObjectNode entry = Output.object()
+                        .put("name", name)
+                        .put("read", String.join(",", user.rights().read()))
+                        .put("write", String.join(",", user.rights().write()))
+                        .put("admin", String.join(",", user.rights().admin()))
+                        .put("credentials", user.credentials().size());
+                users.add(entry);
+            });
+            print(users.document(), users);
+        }
+    }
+
+    @Command(name = "remove", description = "Remove a user. Its open connections end too.")
+    static final class Remove extends Change {
+        @Parameters(paramLabel = "NAME", description = "The user.")
+        String name;
+
+        @Override
+        String apply(Authority authority) throws IOException {
+            authority.removeUser(name);
+            return "Copy access.json to every node.";
+        }
+    }
+
+    @Command(name = "new-ca", description = "Add the authority that signs from now on. Older ones are still trusted.")
+    static final class NewAuthority extends Change {
+        @Override
+        String apply(Authority authority) throws IOException, GeneralSecurityException {
+            authority.newAuthority();
+            return "Copy ca.pem to every node and client. Then run: tarn security renew";
+        }
+    }
+
+    @Command(name = "renew", description = "Make new certificates and passwords. The older ones still work.")
+    static final class Renew extends Change {
+        @Parameters(paramLabel = "NAME", description = "Nodes and users. Default: all.")
+        List<String> names = new ArrayList<>();
+
+        @Override
+        String apply(Authority authority) throws IOException, GeneralSecurityException {
+            authority.renew(names);
+            return "Copy access.json to every node first, and then the new files to their owners. "
+                    + "Then run: tarn security retire";
+        }
+    }
+
+    @Command(name = "retire", description = "Withdraw the older authorities, and users' older credentials.")
+    static final class Retire extends Change {
+        @Override
+        String apply(Authority authority) throws IOException, GeneralSecurityException {
+            authority.retire();
+            return "Copy ca.pem to every node and client, and access.json to every node.";
+        }
+    }
+}

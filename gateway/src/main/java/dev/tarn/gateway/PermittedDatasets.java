@@ -1,0 +1,46 @@
+package dev.tarn.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.client.Write;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.KeyCodec;
+import dev.tarn.security.Caller;
+import dev.tarn.security.Right;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a caller to its rights. The gateway itself is a node, which the cluster lets do anything. */
+record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements Datasets {
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
+        return require(Right.READ, dataset).thenCompose(_ -> datasets.read(dataset, keys, view, session));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.write(dataset, writes, session));
+    }
+
+    @Override
+    public long id(String dataset) {
+        return datasets.id(dataset);
+    }
+
+    /** Every user may see what exists. */
+    @Override
+    public CompletableFuture<byte[]> overview() {
+        return datasets.overview();
+    }
+
+    private CompletableFuture<Void> require(Right right, String dataset) {
+        return completedFuture(dataset).thenAccept(name -> caller.get().require(right, name));
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tarn.net;
+
+import com.google.common.primitives.Longs;
+import java.time.Duration;
+
+/** What callers may take of one listener. */
+record Capacity(Seats seats, Buffers buffers) {
+    private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
+
+    /** Netty's buffers are outside the heap, but the JVM allows them as much as the heap. */
+    static Capacity forThisHeap() {
+        long heap = Runtime.getRuntime().maxMemory();
+        int connections = (int) Longs.constrainToRange(heap / HEAP_BYTES_PER_CONNECTION, 256, 20_000);
+        return new Capacity(new Seats(connections, Duration.ofSeconds(5)), new Buffers(heap / 4));
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tarn.protocol.config;
+
+import java.io.Serializable;
+
+/**
+ * Where a secure cluster's certificates are, and whose this process uses.
+ *
+ * @param dir the folder that {@code tarn security init} made
+ * @param name a node's or a user's
+ */
+public record SecurityConfig(String dir, String name, boolean isNode) implements Serializable {
+    /** The user that a new cluster has, with every right. */
+    public static final String FIRST_USER = "admin";
+
+    /** As the user that TARN_USER names, or else the first. */
+    public static SecurityConfig in(String dir) {
+        return new SecurityConfig(dir, System.getenv().getOrDefault("TARN_USER", FIRST_USER), false);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.tarn.security;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.security.Access.Credential;
+import dev.tarn.security.Access.User;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes a cluster's {@link SecurityFolder}. Nothing here stops an older credential from working but {@link #retire}
+ * and {@link #removeUser}, and what accepts a credential is written before the credential itself.
+ *
+ * <p>It needs Bouncy Castle on the class path. One process at a time may use a folder.
+ */
+public final class Authority {
+    private static final int ID_BYTES = 8;
+    private static final int PASSWORD_BYTES = 32;
+
+    private final ClusterConfig cluster;
+    private final SecurityFolder folder;
+
+    public Authority(ClusterConfig cluster) {
+        SecurityConfig security = cluster.security();
+        if (security == null) {
+            throw new TarnException(ErrorCode.INVALID, "The cluster is not secure. Start with: tarn security init");
+        }
+        this.cluster = cluster;
+        folder = new SecurityFolder(Path.of(security.dir()));
+    }
+
+    public SecurityFolder folder() {
+        return folder;
+    }
+
+    /** Makes what is missing: the authority, the first user, and each node's certificate. */
+    public void init() throws IOException, GeneralSecurityException {
+        if (!Files.exists(folder.trusted())) {
+            addAuthority("");
+        }
+        if (!Files.exists(folder.access())) {
+            issueToUser(Access.NO_USERS, SecurityConfig.FIRST_USER, new User(Rights.ALL, List.of()));
+        }
+        for (NodeConfig node : cluster.nodes()) {
+            if (!Files.exists(folder.identity(node.name(), true))) {
+                issueToNode(node);
+            }
+        }
+    }
+
+    public Access access() throws IOException {
+        return Access.parse(Files.readString(folder.access()));
+    }
+
+    /** Adds a user, or replaces the rights of one. */
+    public void setUser(String name, Rights rights) throws IOException, GeneralSecurityException {
+        Access access = access();
+        User known = access.users().get(name);
+        if (known == null) {
+            issueToUser(access, name, new User(rights, List.of()));
+        } else {
+            save(access, name, new User(rights, known.credentials()));
+        }
+    }
+
+    public void removeUser(String name) throws IOException {
+        Map<String, User> users = new HashMap<>(access().users());
+        if (users.remove(name) == null) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "There is no user named " + name);
+        }
+        save(users);
+        Files.deleteIfExists(folder.identity(name, false));
+        Files.deleteIfExists(folder.password(name));
+    }
+
+    /** Gives new credentials to the nodes and users with these names, or with no names to all. */
+    public void renew(List<String> names) throws IOException, GeneralSecurityException {
+        Map<String, User> users = access().users();
+        for (String name : names) {
+            if (!users.containsKey(name)
+                    && cluster.nodes().stream().noneMatch(node -> node.name().equals(name))) {
+                throw new TarnException(ErrorCode.NOT_FOUND, "There is no node or user named " + name);
+            }
+        }
+        for (NodeConfig node : cluster.nodes()) {
+            if (names.isEmpty() || names.contains(node.name())) {
+                issueToNode(node);
+            }
+        }
+        for (Map.Entry<String, User> user : users.entrySet()) {
+            if (names.isEmpty() || names.contains(user.getKey())) {
+                issueToUser(access(), user.getKey(), user.getValue());
+            }
+        }
+    }
+
+    /** Makes the authority that signs from now on. The earlier ones are still trusted. */
+    public void newAuthority() throws IOException, GeneralSecurityException {
+        addAuthority(Files.readString(folder.trusted()));
+    }
+
+    /** Withdraws the earlier authorities, and all of each user's credentials but the newest. */
+    public void retire() throws IOException, GeneralSecurityException {
+        X509Certificate authority = signer().certificate();
+        Map<String, User> users = access().users();
+        List<Path> inUse = new ArrayList<>();
+        cluster.nodes().forEach(node -> inUse.add(folder.identity(node.name(), true)));
+        users.keySet().forEach(name -> inUse.add(folder.identity(name, false)));
+        for (Path file : Iterables.filter(inUse, Files::exists)) {
+            X509Certificate certificate =
+                    Pem.certificates(Files.readString(file)).get(0);
+            if (!certificate.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT, file + " would stop working. First run: tarn security renew");
+            }
+        }
+        save(Maps.transformValues(
+                users, user -> new User(user.rights(), List.of(Iterables.getLast(user.credentials())))));
+        SecurityFolder.write(folder.trusted(), Pem.encode(Pem.CERTIFICATE, authority.getEncoded()));
+    }
+
+    private void addAuthority(String trusted) throws IOException, GeneralSecurityException {
+        Identity authority = Certificates.authority();
+        SecurityFolder.write(
+                folder.trusted(),
+                trusted + Pem.encode(Pem.CERTIFICATE, authority.certificate().getEncoded()));
+        SecurityFolder.write(folder.authority(), authority.toPem());
+    }
+
+    private Identity signer() throws IOException, GeneralSecurityException {
+        if (!Files.exists(folder.authority())) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    "This needs the authority's key, " + folder.authority() + ", which is not here");
+        }
+        return Identity.parse(SecurityFolder.readSecret(folder.authority()));
+    }
+
+    private void issueToNode(NodeConfig node) throws IOException, GeneralSecurityException {
+        Subject subject = new Subject(node.name(), true, Certificates.randomHex(ID_BYTES));
+        List<String> hosts = node.host().equals("127.0.0.1") ? List.of(node.host(), "localhost") : List.of(node.host());
+        SecurityFolder.write(
+                folder.identity(node.name(), true),
+                Certificates.issue(signer(), subject, hosts).toPem());
+    }
+
+    private void issueToUser(Access access, String name, User user) throws IOException, GeneralSecurityException {
+        Path file = folder.identity(name, false);
+        Subject subject = new Subject(name, false, Certificates.randomHex(ID_BYTES));
+        Identity identity = Certificates.issue(signer(), subject, List.of());
+        String password = Certificates.randomHex(PASSWORD_BYTES);
+        List<Credential> credentials = new ArrayList<>(user.credentials());
+        credentials.add(new Credential(subject.credential(), Access.hash(password)));
+        save(access, name, new User(user.rights(), credentials));
+        SecurityFolder.write(file, identity.toPem());
+        SecurityFolder.write(folder.password(name), password);
+    }
+
+    private void save(Access access, String name, User user) throws IOException {
+        Map<String, User> users = new HashMap<>(access.users());
+        users.put(name, user);
+        save(users);
+    }
+
+    private void save(Map<String, User> users) throws IOException {
+        SecurityFolder.write(folder.access(), new Access(users).toJson());
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tarn.security;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Command;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which right each request of Tarn's protocol needs. One that isn't listed is for nodes alone.
+ *
+ * @param datasetNames by id
+ */
+public record CallRules(LongFunction<@Nullable String> datasetNames) {
+    /** Throws unless the caller may make the call. */
+    public void check(Caller caller, Call call) {
+        switch (call.getKindCase()) {
+            case SYNC_STATE, DESCRIBE_SERVER, DESCRIBE_NODE -> {}
+            case COMMAND -> check(caller, call.getCommand());
+            case FETCH_STREAM -> checkRead(caller, call.getFetchStream().getDatasetId());
+            case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());
+            case DIGEST -> checkRead(caller, call.getDigest().getDatasetId());
+            default -> caller.requireNode();
+        }
+    }
+
+    public void checkRead(Caller caller, long datasetId) {
+        if (caller.may(Right.READ, Rights.EVERYTHING)) {
+            return;
+        }
+        String name = datasetNames.apply(datasetId);
+        if (name == null) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "This node doesn't know the dataset");
+        }
+        caller.require(Right.READ, name);
+    }
+
+    /** The fold finds a command's dataset by its name, so the id can't reach another. */
+    private static void check(Caller caller, Command command) {
+        if (command.getBeginPush().hasCheckpointOf()) {
+            caller.requireNode();
+        }
+        switch (command.getActionCase()) {
+            case ADD_SCHEMA, OPEN_STREAM, BEGIN_PUSH, TOUCH_PUSH, SEAL_PUSH, RELEASE_PUSH, ABORT_PUSH ->
+                caller.require(Right.WRITE, command.getDataset());
+            case CREATE_DATASET -> {
+                caller.require(Right.ADMIN, command.getDataset());
+                caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
+            }
+            case DELETE_DATASET, ROLL_BACK_FROM, SET_QUOTA -> caller.require(Right.ADMIN, command.getDataset());
+            default -> caller.require(Right.ADMIN, Rights.EVERYTHING);
+        }
+    }
+}

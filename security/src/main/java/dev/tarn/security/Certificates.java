@@ -1,0 +1,119 @@
+package dev.tarn.security;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** Makes P-256 keys and their certificates. */
+final class Certificates {
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
+    private static final Duration LIFE = Duration.ofDays(730);
+    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private Certificates() {}
+
+    static String randomHex(int length) {
+        byte[] bytes = new byte[length];
+        RANDOM.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    static Identity authority() throws GeneralSecurityException, IOException {
+        KeyPair pair = newKeys();
+        X500Principal name = new X500Principal("CN=Tarn authority " + randomHex(8));
+        X509v3CertificateBuilder draft = draft(name, name, pair, AUTHORITY_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        return new Identity(pair.getPrivate(), sign(draft, pair.getPrivate()));
+    }
+
+    /** With no hosts it is good for calling only, so that a user can't pose as a node. */
+    static Identity issue(Identity authority, Subject subject, List<String> hosts)
+            throws GeneralSecurityException, IOException {
+        KeyPair pair = newKeys();
+        X509Certificate issuer = authority.certificate();
+        X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
+        List<KeyPurposeId> purposes = new ArrayList<>(List.of(KeyPurposeId.id_kp_clientAuth));
+        if (!hosts.isEmpty()) {
+            purposes.add(KeyPurposeId.id_kp_serverAuth);
+            GeneralName[] names = hosts.stream().map(Certificates::hostName).toArray(GeneralName[]::new);
+            draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        }
+        draft.addExtension(
+                Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
+        return new Identity(pair.getPrivate(), sign(draft, authority.key()));
+    }
+
+    private static GeneralName hostName(String host) {
+        String bare = HostAndPort.fromHost(host).getHost();
+        return new GeneralName(InetAddresses.isInetAddress(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder draft(
+            X500Principal issuer, X500Principal subject, KeyPair pair, Duration life)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(randomHex(16), 16),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(life)),
+                        subject,
+                        pair.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(pair.getPublic()));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+            throws GeneralSecurityException {
+        try {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e);
+        }
+    }
+}

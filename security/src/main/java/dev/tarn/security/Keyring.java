@@ -1,0 +1,138 @@
+package dev.tarn.security;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.SecurityConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The keys of one node or user, read again every second so that they can be replaced while the process runs. It also
+ * ends the connections of peers whose certificates no longer count. Thread-safe.
+ */
+public final class Keyring {
+    private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
+    private static final Map<SecurityConfig, Keyring> OPEN = new ConcurrentHashMap<>();
+    private static final ScheduledExecutorService RELOADER =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("tarn-keys")
+                    .build());
+
+    private final SecurityConfig config;
+    private final SecurityFolder folder;
+    private final Map<SSLEngine, Watch> watched = new MapMaker().weakKeys().makeMap();
+    private volatile Keys keys;
+    private String loadedText = "";
+    private String lastProblem = "";
+
+    private Keyring(SecurityConfig config) {
+        this.config = config;
+        folder = new SecurityFolder(Path.of(config.dir()));
+        keys = load(null);
+    }
+
+    /** Shared by all callers in the process. Throws if the files can't be used. */
+    public static Keyring of(SecurityConfig config) {
+        return OPEN.computeIfAbsent(config, unused -> {
+            Keyring keyring = new Keyring(config);
+            RELOADER.scheduleWithFixedDelay(keyring::reload, 1, 1, TimeUnit.SECONDS);
+            return keyring;
+        });
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    /** Calls {@code close} once the peer no longer counts. If that refers to the engine, call {@link #forget} too. */
+    public void watch(SSLEngine engine, Consumer<SSLEngine> close) {
+        watched.put(engine, new Watch(close));
+    }
+
+    public void forget(SSLEngine engine) {
+        watched.remove(engine);
+    }
+
+    private void reload() {
+        try {
+            Keys latest = load(keys);
+            // First, so that a peer with a newer certificate at hand reconnects rather than being refused.
+            watched.forEach((engine, watch) -> watch.check(engine, latest));
+            keys = latest;
+            lastProblem = "";
+        } catch (RuntimeException e) {
+            if (!e.toString().equals(lastProblem)) {
+                LOG.warn("Keeping the earlier keys and users. {}", e.getMessage());
+            }
+            lastProblem = e.toString();
+        }
+    }
+
+    private Keys load(@Nullable Keys earlier) {
+        try {
+            String own = SecurityFolder.readSecret(folder.identity(config.name(), config.isNode()));
+            String trusted = Files.readString(folder.trusted());
+            String users = config.isNode() ? Files.readString(folder.access()) : "";
+            String text = own + trusted + users;
+            if (earlier != null && text.equals(loadedText)) {
+                return earlier;
+            }
+            Access access = config.isNode() ? Access.parse(users) : Access.NO_USERS;
+            Keys loaded = new Keys(Identity.parse(own), Pem.certificates(trusted), access);
+            loadedText = text;
+            return loaded;
+        } catch (NoSuchFileException e) {
+            String hint = config.isNode()
+                    ? "`tarn security init` makes a node's files"
+                    : "choose another user with --user or TARN_USER";
+            throw new TarnException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The cluster is secure, and " + config.name() + " lacks the file " + e.getFile() + "; " + hint);
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "Can't use the files of " + config.name() + " in " + config.dir() + ": " + e, e);
+        }
+    }
+
+    private final class Watch {
+        private final Consumer<SSLEngine> close;
+        private @Nullable Keys checkedWith;
+
+        Watch(Consumer<SSLEngine> close) {
+            this.close = close;
+        }
+
+        void check(SSLEngine engine, Keys latest) {
+            if (latest.equals(checkedWith)) {
+                return;
+            }
+            try {
+                if (!latest.stillAccept((X509Certificate) engine.getSession().getPeerCertificates()[0])) {
+                    forget(engine);
+                    close.accept(engine);
+                }
+                checkedWith = latest;
+            } catch (SSLPeerUnverifiedException stillShakingHands) {
+                checkedWith = null;
+            }
+        }
+    }
+}
