@@ -20,8 +20,10 @@ import java.util.stream.Stream;
 
 /** Runs a script under many seeds, side by side, and says how to look into a failure. */
 final class Schedules {
-    private static final int THREADS =
-            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors());
+    /** More than a few wait for each other in the kernel, which maps a process's files under one lock. */
+    private static final int THREADS = Integer.getInteger(
+            "simulation.threads", Math.min(8, Runtime.getRuntime().availableProcessors()));
+
     private static final int FAILURES_SHOWN = 20;
     private static final int TRACE_LINES_SHOWN = 40;
 
