@@ -26,7 +26,16 @@ lint_scripts() {
   fi
 }
 
+check_alerts() {
+  if command -v promtool >/dev/null; then
+    promtool check rules deploy/prometheus/alerts.yml && promtool test rules deploy/prometheus/alerts-test.yml
+  else
+    echo "Skipping the check of alert rules: promtool is not installed."
+  fi
+}
+
 test_everything() {
+  check_alerts || status=1
   lint_scripts || status=1
   python/check || status=1
   "${maven[@]}" --quiet spotless:check || status=1

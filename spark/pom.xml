@@ -19,6 +19,8 @@
       <groupId>dev.tarn</groupId>
       <artifactId>tarn-push</artifactId>
       <version>${project.version}</version>
+      <!-- It is inside the jar, so a job must not get it and its libraries a second time. -->
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>

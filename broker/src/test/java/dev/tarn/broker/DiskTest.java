@@ -85,6 +85,16 @@ class DiskTest {
         assertThatThrownBy(this::open).hasMessageContaining("newer release");
     }
 
+    @Test
+    void theStampOfTheFirstReleaseIsRead() throws IOException {
+        assertThat(new StampFile(Path.of("src/test/resources/format-1/stamp")).read())
+                .hasValueSatisfying(read -> {
+                    assertThat(read.getNode()).isEqualTo("east-log-1");
+                    assertThat(read.getPhase()).isEqualTo(DiskPhase.DISK_JOINED);
+                    assertThat(read.getFoundersMap()).hasSize(3);
+                });
+    }
+
     private Disk open() throws IOException {
         return Disk.open(cluster.id(), node, new KafkaFiles(cluster, node));
     }

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             RunningPushCommand.Activate.class,
             RunningPushCommand.Abort.class,
             VerifyCommand.class,
+            TargetsCommand.class,
             RegionCommand.class,
             SecurityCommand.class,
             BenchCommand.class,

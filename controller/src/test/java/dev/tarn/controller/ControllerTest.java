@@ -69,6 +69,20 @@ class ControllerTest {
     }
 
     @Test
+    void theActiveControllerCountsPartitionsAtRisk() {
+        Controller east = cluster.controllers.get("east-c0");
+        loop.runFor(5_000);
+        assertThat(east.report().getEndangeredPartitions()).isZero();
+
+        cluster.paused.addAll(List.of("east-s0", "east-s1", "east-s2"));
+        loop.runFor(5_000);
+        assertThat(east.report().getServersCount()).isOne();
+        assertThat(east.report().getEndangeredPartitions()).isEqualTo(9);
+        assertThat(east.report().getUnservedPartitions()).isEqualTo(3);
+        assertThat(cluster.controllers.get("east-c1").report().getHistoryList()).isEmpty();
+    }
+
+    @Test
     void anIdleClusterAppendsOnlyHeartbeats() {
         loop.runFor(3000);
         ClusterState before = cluster.state();

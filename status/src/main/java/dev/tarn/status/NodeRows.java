@@ -26,10 +26,11 @@ final class NodeRows {
         DRAINED(false),
         /** Nothing watches a gateway but its metrics. */
         UNCHECKED(false),
+        /** As likely removed since the cluster file was read as yet to start. */
+        NOT_JOINED(false),
         CATCHING_UP(true),
         LAGGING(true),
         NOT_READY(true),
-        NOT_JOINED(true),
         UNKNOWN(true),
         DOWN(true);
 

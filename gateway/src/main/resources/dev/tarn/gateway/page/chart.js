@@ -1,8 +1,7 @@
-// One figure of each region over the last ten minutes.
+// One figure of each region over the time that its controller remembers.
 import {html, svg} from './dom.js';
 
 const WIDTH = 400, HEIGHT = 130, LEFT = 50, TOP = 8, BOTTOM = HEIGHT - 20;
-const SPAN_MINUTES = 10;
 const SERIES_COLOURS = 5;
 
 function roundUp(value) {
@@ -11,12 +10,13 @@ function roundUp(value) {
 }
 
 export function chart(title, regions, field, format) {
-  const top = roundUp(Math.max(2, ...regions.flatMap(region => region.history.map(sample => sample[field]))));
-  const x = minutesAgo => WIDTH - (WIDTH - LEFT) * minutesAgo / SPAN_MINUTES;
+  const samples = regions.flatMap(region => region.history);
+  const top = roundUp(Math.max(2, ...samples.map(sample => sample[field])));
+  const minutes = Math.max(1, ...samples.map(sample => sample.age_ms / 6e4));
+  const x = minutesAgo => WIDTH - (WIDTH - LEFT) * minutesAgo / minutes;
   const y = value => BOTTOM - (BOTTOM - TOP) * value / top;
   const colour = index => `series-${index % SERIES_COLOURS}`;
   const points = region => region.history
-    .filter(sample => sample.age_ms <= SPAN_MINUTES * 6e4)
     .map(sample => `${x(sample.age_ms / 6e4).toFixed(1)},${y(sample[field]).toFixed(1)}`)
     .join(' ');
   return html('figure', {class: 'card'},
@@ -25,7 +25,7 @@ export function chart(title, regions, field, format) {
       [0, top / 2, top].flatMap(value => [
         svg('line', {x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value)}),
         svg('text', {x: LEFT - 6, y: y(value) + 4, 'text-anchor': 'end'}, value === 0 ? '0' : format(value))]),
-      svg('text', {x: LEFT, y: HEIGHT - 4}, `${SPAN_MINUTES} min ago`),
+      svg('text', {x: LEFT, y: HEIGHT - 4}, `${Math.round(minutes)} min ago`),
       svg('text', {x: WIDTH, y: HEIGHT - 4, 'text-anchor': 'end'}, 'now'),
       regions.map((region, i) => svg('polyline', {class: colour(i), points: points(region)}))),
     html('figcaption', {}, regions.map((region, i) =>

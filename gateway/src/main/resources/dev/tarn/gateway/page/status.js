@@ -12,7 +12,7 @@ const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 const TONES = {
   healthy: 'good', up: 'good', active: 'good', standby: 'good',
   drained: 'calm', unchecked: 'calm', 'log only': 'calm', unknown: 'calm', held: 'calm', writing: 'calm',
-  sealed: 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', aborted: 'bad',
+  sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', aborted: 'bad',
 };
 
 let latest = {regions: [], datasets: [], pushes: [], rebuilds: []};
@@ -96,7 +96,7 @@ function showDatasets() {
     ['Key', dataset => dataset.key.join(', ') || quiet('bytes')],
     ['Version', dataset => count(dataset.version), 'number'],
     ['As of', dataset => asOf(dataset.versions.at(-1))],
-    ['Also kept', dataset => dataset.versions.slice(0, -1).map(kept => kept.version).join(', ') || '–', 'number'],
+    ['Previous', dataset => dataset.versions.slice(0, -1).map(kept => kept.version).join(', ') || '–', 'number'],
     ['Keys', dataset => count(dataset.keys), 'number'],
     ['Size', dataset => bytes(dataset.bytes), 'number'],
     ['Partitions', dataset => count(dataset.partitions), 'number'],

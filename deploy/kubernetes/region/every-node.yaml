@@ -1,0 +1,28 @@
+# What all roles share.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: any}
+spec:
+  serviceName: nodes
+  podManagementPolicy: Parallel
+  template:
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
+      containers:
+        - name: tarn
+          image: tarn:0.1.0
+          args: [$(ROLE), $(NODE)]
+          env:
+            - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: ROLE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['role']"}}}
+            - {name: TARN_CLUSTER, value: /etc/tarn/cluster.toml}
+          startupProbe: {httpGet: {path: /live, port: 7403}, periodSeconds: 2, failureThreshold: 60}
+          livenessProbe: {httpGet: {path: /live, port: 7403}, timeoutSeconds: 5, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /ready, port: 7403}, periodSeconds: 2, timeoutSeconds: 2}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: cluster, mountPath: /etc/tarn, readOnly: true}
+      volumes:
+        - {name: cluster, configMap: {name: tarn-cluster}}

@@ -1,0 +1,4 @@
+resources: [nodes.yaml]
+patches:
+  - path: every-node.yaml
+    target: {kind: StatefulSet}

@@ -1,0 +1,99 @@
+# One region. The replica counts must match the cluster file. A server's memory is mostly page cache.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: log}
+spec:
+  replicas: 1
+  selector:
+    matchLabels: {app: tarn, role: log}
+  template:
+    metadata:
+      labels: {app: tarn, role: log}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: log}}}
+      containers:
+        - name: tarn
+          resources: {requests: {cpu: 2, memory: 8Gi}, limits: {memory: 8Gi}}
+          volumeMounts: [{name: data, mountPath: /data}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 500Gi}}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: controller}
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: tarn, role: controller}
+  template:
+    metadata:
+      labels: {app: tarn, role: controller}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: controller}}}
+      containers:
+        - name: tarn
+          resources: {requests: {cpu: 1, memory: 2Gi}, limits: {memory: 2Gi}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: server}
+spec:
+  replicas: 4
+  selector:
+    matchLabels: {app: tarn, role: server}
+  template:
+    metadata:
+      labels: {app: tarn, role: server}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: server}}}
+      containers:
+        - name: tarn
+          resources: {requests: {cpu: 2, memory: 16Gi}, limits: {memory: 16Gi}}
+          volumeMounts: [{name: data, mountPath: /data}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: gateway}
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: tarn, role: gateway}
+  template:
+    metadata:
+      labels: {app: tarn, role: gateway}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: gateway}}}
+      containers:
+        - name: tarn
+          resources: {requests: {cpu: 2, memory: 4Gi}, limits: {memory: 4Gi}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: server}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tarn, role: server}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: gateway}
+spec:
+  selector: {app: tarn, role: gateway}
+  ports: [{name: http, port: 7400}, {name: redis, port: 7401}]

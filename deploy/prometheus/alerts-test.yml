@@ -1,0 +1,32 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: A short lag is quiet, and a lasting one pages
+    interval: 1m
+    input_series:
+      - {series: 'tarn_server_lag_ms{region="east"}', values: 900 30000 900 900 900}
+      - {series: 'tarn_server_lag_ms{region="west"}', values: 900 30000 90000 150000 210000}
+    promql_expr_test:
+      - expr: count by (region) (ALERTS{alertname="TarnLagging", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{region="west"}', value: 1}]
+  - name: Failed appends page only when none is saved
+    interval: 15s
+    input_series:
+      - {series: 'tarn_server_heartbeats_total{region="east", outcome="failed"}', values: 0+1x20}
+      - {series: 'tarn_server_heartbeats_total{region="east", outcome="saved"}', values: 0+15x20}
+      - {series: 'tarn_server_heartbeats_total{region="west", outcome="failed"}', values: 0+1x20}
+      - {series: 'tarn_server_heartbeats_total{region="west", outcome="saved"}', values: 60+0x20}
+    promql_expr_test:
+      - expr: count by (region) (ALERTS{alertname="TarnWritesNotSaved", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{region="west"}', value: 1}]
+  - name: Damage that is found before the first scrape counts
+    interval: 1m
+    input_series:
+      - {series: 'tarn_server_corrupt_replicas_total{node="a"}', values: 1 1 1}
+      - {series: 'process_uptime_seconds{node="a"}', values: 10 70 130}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="TarnReplicaCorrupt", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{node="a"}', value: 1}]

@@ -1,0 +1,144 @@
+# Each alert is labelled with the promise that is broken or at risk. Tarn's nodes must be scraped as the job "tarn".
+groups:
+  - name: tarn-saved
+    rules:
+      - alert: TarnWritesNotSaved
+        expr: |
+          sum by (region) (rate(tarn_server_heartbeats_total{outcome="failed"}[2m])) > 0
+          and sum by (region) (rate(tarn_server_heartbeats_total{outcome="saved"}[1m])) == 0
+        for: 1m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "The log takes no writes from {{ $labels.region }}. It needs the log nodes of two regions."
+      - alert: TarnLogCopiesBehind
+        expr: tarn_log_copies_behind > 0 or tarn_log_waiting == 1
+        for: 10m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} lacks saved writes, so one more failure stops writing. Its log says why."
+      - alert: TarnDiskAlmostFull
+        expr: tarn_disk_free_bytes / tarn_disk_size_bytes < 0.1
+        for: 5m
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left."
+
+  - name: tarn-written
+    rules:
+      - alert: TarnReplicaCorrupt
+        expr: |
+          increase(tarn_server_corrupt_replicas_total[30m]) > 0
+          or (tarn_server_corrupt_replicas_total > 0 and process_uptime_seconds < 1800)
+        labels: {promise: written, severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} found a damaged replica and is copying it again. Check its disk."
+
+  - name: tarn-forward
+    rules:
+      - alert: TarnSessionsRefused
+        expr: sum by (region) (rate(tarn_gateway_requests_seconds_count{outcome="SESSION_AHEAD"}[2m])) > 0
+        for: 5m
+        labels: {promise: forward, severity: ticket}
+        annotations:
+          summary: "Reads in {{ $labels.region }} are refused because no replica has caught up with their sessions."
+
+  - name: tarn-one-version
+    rules:
+      - alert: TarnRegionBehind
+        expr: tarn_controller_datasets_behind > 0 and tarn_controller_active == 1
+        for: 10m
+        labels: {promise: one-version, severity: ticket}
+        annotations:
+          summary: "{{ $labels.region }} can't serve the current version of {{ $value }} datasets."
+      - alert: TarnPushStuck
+        expr: max(tarn_controller_pushes_sealed) > 0
+        for: 2h
+        labels: {promise: one-version, severity: ticket}
+        annotations:
+          summary: "A finished push is not being activated. `tarn status` shows which region it waits for."
+
+  - name: tarn-served
+    rules:
+      - alert: TarnPartitionsUnserved
+        expr: tarn_controller_partitions_unserved > 0
+        for: 1m
+        labels: {promise: served, severity: page}
+        annotations:
+          summary: "No replica in {{ $labels.region }} serves {{ $value }} partitions. Their reads cross regions."
+      - alert: TarnPartitionsEndangered
+        expr: tarn_controller_partitions_endangered > 0
+        for: 5m
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "{{ $value }} partitions in {{ $labels.region }} are down to one replica."
+      - alert: TarnRegionsUnhealthy
+        expr: max(tarn_controller_regions_healthy) < 3
+        for: 2m
+        labels: {promise: served, severity: page}
+        annotations:
+          summary: "Only {{ $value }} regions are healthy. The others are lost, impaired or drained."
+      - alert: TarnReadsFailing
+        expr: |
+          sum by (region) (rate(tarn_gateway_requests_seconds_count{outcome=~"UNAVAILABLE|INTERNAL|CORRUPT"}[2m]))
+          / sum by (region) (rate(tarn_gateway_requests_seconds_count[2m])) > 0.001
+        for: 2m
+        labels: {promise: served, severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the gateway requests in {{ $labels.region }} fail."
+      - alert: TarnReadsShed
+        expr: |
+          sum by (region) (rate(tarn_read_shed_total[2m]))
+          / sum by (region) (rate(tarn_read_latency_seconds_count[2m])) > 0.01
+        for: 5m
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "Servers in {{ $labels.region }} shed reads: they are overloaded, or a dataset is over its quota."
+      - alert: TarnReadsSlow
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(tarn_read_latency_seconds_bucket[2m]))) > 0.005
+        for: 10m
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "The servers' read p99 in {{ $labels.region }} is {{ $value | humanizeDuration }}."
+      - alert: TarnNodeDown
+        expr: up{job="tarn"} == 0 or tarn_ready == 0
+        for: 10m
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+      - alert: TarnUnmonitored
+        expr: absent(tarn_controller_active == 1)
+        for: 2m
+        labels: {promise: served, severity: page}
+        annotations:
+          summary: "No active controller is scraped, so most other alerts can't fire."
+
+  - name: tarn-lag
+    rules:
+      - alert: TarnControlStateStale
+        expr: max by (region) (tarn_server_control_lag_ms) > 10000
+        for: 1m
+        labels: {promise: lag, severity: page}
+        annotations:
+          summary: "Servers in {{ $labels.region }} can't tell whether a version is current, so the lag they report grows."
+
+  - name: tarn-fresh
+    rules:
+      - alert: TarnLagging
+        expr: max by (region) (tarn_server_lag_ms) > 10000
+        for: 1m
+        labels: {promise: fresh, severity: page}
+        annotations:
+          summary: "A serving replica in {{ $labels.region }} may lack writes that are more than 10 s old."
+
+  - name: tarn-converged
+    rules:
+      - alert: TarnReplicaHalted
+        expr: tarn_server_halted_replicas_total > 0
+        labels: {promise: converged, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has stopped a replica: the log lost records, or its files need a newer release."
+      - alert: TarnRecordsSkipped
+        expr: sum(increase(tarn_server_skipped_records_total[30m])) > 0
+        labels: {promise: converged, severity: ticket}
+        annotations:
+          summary: "A writer saved malformed records, which every replica skips. The leaders' logs name them."

@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Tries the committed tree as its users will, outside the checkout. Needs JAVA_HOME set to a JDK 25.
+set -euo pipefail
+checkout=$(cd "$(dirname "$0")/.." && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+echo "== The demo, from a fresh clone"
+git clone --quiet "file://$checkout" clone
+clone/tarn demo
+
+echo "== The demo, from the archive, with the clone gone and an empty environment"
+clone/scripts/package.sh
+mv clone/dist .
+rm -rf clone
+tar -xzf dist/tarn-*.tar.gz
+env -i PATH=/usr/bin:/bin "JAVA_HOME=$JAVA_HOME" "HOME=$work" "TARN_CROWDED=${TARN_CROWDED:-1}" tarn-*/tarn demo
+
+echo "== A separate project, against the Maven artifacts"
+# A local repository of its own, which shares the downloads of other libraries but can hold no earlier Tarn.
+mkdir -p repository/dev
+for group in "$HOME"/.m2/repository/* "$HOME"/.m2/repository/dev/*; do
+  relative=${group#"$HOME"/.m2/repository/}
+  [[ ! -d $group || $relative == dev || $relative == dev/tarn ]] || ln -s "$group" "repository/$relative"
+done
+mvn --quiet --batch-mode "-Dmaven.repo.local=$work/repository" "-Dtarn.repository=file:$work/dist/maven" \
+  --file tarn-*/examples/pom.xml package
+echo "The release works."

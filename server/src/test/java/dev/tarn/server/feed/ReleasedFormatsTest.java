@@ -1,0 +1,125 @@
+package dev.tarn.server.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.tarn.log.LogRecord;
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.store.Base;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What earlier releases wrote must still be read whole. Each fixture's README says what it holds. */
+class ReleasedFormatsTest {
+    private static final Path FIXTURES = Path.of("src", "test", "resources");
+    private static final int SEGMENT_BYTES = 1 << 20;
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @CsvSource("format-1, 1843403b-8cf1-4536-a086-a8b3466582ae, east-server-2")
+    void aServersDirectoryOpensWhole(String release, String cluster, String node) throws IOException {
+        Path original = FIXTURES.resolve(release).resolve("server");
+        Path copy = dir.resolve("server");
+        List<Path> paths;
+        try (Stream<Path> walk = Files.walk(original)) {
+            paths = walk.map(original::relativize).toList();
+        }
+        for (Path path : paths) {
+            Files.copy(original.resolve(path), copy.resolve(path));
+        }
+
+        try (ServerDisk disk = ServerDisk.open(copy, cluster, node)) {
+            Dataset members = disk.savedState().getDatasetsOrThrow("members");
+            ReplicaId id = new ReplicaId(members.getId(), 0);
+            try (StreamStore stream = StreamStore.open(disk.streamDir(id), SEGMENT_BYTES);
+                    Base base = Base.open(
+                            disk.baseDir(id, States.currentVersion(members).getPushId()))) {
+                assertRows(members, stream, base);
+            }
+        }
+        assertThat(paths)
+                .filteredOn(path -> Files.isRegularFile(original.resolve(path)))
+                .allSatisfy(path -> assertThat(copy.resolve(path)).hasSameBinaryContentAs(original.resolve(path)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = "format-1")
+    void theLogsRebuildTheSameRows(String release) throws IOException {
+        ClusterState state = ControlFold.EMPTY;
+        for (LogRecord record : records(release, "control")) {
+            state = ControlFold.apply(state, record.offset(), ControlRecord.parseFrom(record.value()))
+                    .state();
+        }
+        Dataset members = state.getDatasetsOrThrow("members");
+        BaseFeed.Builder blocks = BaseFeed.newBuilder();
+        for (LogRecord record : records(release, "batch")) {
+            blocks.setTo(record.offset() + 1)
+                    .addBlocks(OffsetBlock.newBuilder()
+                            .setOffset(record.offset())
+                            .setBlock(ByteString.copyFrom(record.value())));
+        }
+
+        try (StreamStore stream = StreamStore.open(dir.resolve("stream"), SEGMENT_BYTES);
+                Base base = Base.open(dir.resolve("base"))) {
+            base.append(0, blocks.build());
+            base.seal(members.getPushes(0).getManifest(), 0);
+            assertThat(new StreamWriter(stream).write(records(release, "stream"), new RecordScreen(members, 0), true))
+                    .isEqualTo(new StreamWriter.Written(StreamWriter.Obstacle.NONE, List.of()));
+            assertRows(members, stream, base);
+        }
+    }
+
+    private static void assertRows(Dataset members, StreamStore stream, Base base) {
+        Version version = States.currentVersion(members);
+        DatasetCodec codec = DatasetCodec.of(members);
+        VersionReader reader =
+                new VersionReader(stream, new HeldVersion(version.getNumber(), base, version.getCut(0), 0));
+        Stream<String> rows = Stream.of("1", "2", "3", "4").map(text -> {
+            byte[] key = text.getBytes(UTF_8);
+            StreamEntry entry = stream.get(key);
+            byte[] value = entry == null ? reader.inBase(key) : reader.value(entry, stream.state(), codec);
+            return value == null ? "absent" : codec.values().toRecord(value).toString();
+        });
+        assertThat(rows)
+                .containsExactly(
+                        "{\"name\": \"pushed\", \"size\": 1}",
+                        "{\"name\": \"streamed\", \"size\": 20}",
+                        "absent",
+                        "{\"name\": \"updated\", \"size\": 40}");
+    }
+
+    private static List<LogRecord> records(String release, String log) throws IOException {
+        return Files.readAllLines(FIXTURES.resolve(release).resolve(log + ".records")).stream()
+                .map(Splitter.on(' ')::splitToList)
+                .map(parts -> new LogRecord(
+                        Long.parseLong(parts.get(0)),
+                        Integer.parseInt(parts.get(1)),
+                        Long.parseLong(parts.get(2)),
+                        Base64.getDecoder().decode(parts.get(3))))
+                .toList();
+    }
+}
