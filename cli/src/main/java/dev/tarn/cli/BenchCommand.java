@@ -22,6 +22,7 @@ import picocli.CommandLine.Parameters;
         description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
         subcommands = {
             PeersCommand.class,
+            ColdBenchCommand.class,
             GatewayBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,

@@ -1,12 +1,9 @@
 package dev.tarn.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.store.Probe.Stop;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -24,14 +21,13 @@ public final class ExcerptReader {
     private static final int MIN_ENTRY_BYTES = 2048;
 
     private static final int MAX_RANGE_BYTES = 256 << 10;
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int TOUCH_BYTES = 1088;
     // A place is headBytes:16 rangeStart:28 rangeBytes:20, counted from the entry's start.
     private static final int HEAD_SHIFT = 48;
     private static final int START_SHIFT = 20;
 
     private final LookupBatch batch;
     private final ExcerptTable table;
+    private final Prefetcher prefetcher = new Prefetcher();
     /** For each key a place, or 0, then the entry's checksum above the excerpt's. */
     private long[] remembered = {};
 
@@ -41,17 +37,13 @@ public final class ExcerptReader {
     private int valueEnd;
     private long streamOffset;
 
-    /** Keeps the compiler from dropping the loads that stand in for prefetches. */
-    @SuppressWarnings("UnusedVariable")
-    private long touched;
-
     public ExcerptReader(LookupBatch batch, ExcerptTable table) {
         this.batch = batch;
         this.table = table;
     }
 
     /**
-     * Follows {@link LookupBatch#touch}, for a batch of so many keys.
+     * Takes the place of {@link LookupBatch#touch}, for a batch of so many keys.
      *
      * @param purpose a hash of all that decides which excerpt of a given value is wanted
      */
@@ -67,16 +59,15 @@ public final class ExcerptReader {
                 remembered[2 * key] = 0;
             }
         }
-        long sum = 0;
-        try {
-            for (int key = 0; key < keys; key++) {
-                sum += isKnown(key) ? touchRange(batch.probe(key), remembered[2 * key]) : 0;
+        if (keys > 1 && prefetcher.begin()) {
+            try {
+                for (int key = 0; key < Math.min(keys, LookupBatch.TOUCH_KEYS); key++) {
+                    prefetch(key);
+                }
+            } finally {
+                prefetcher.finish();
             }
-            Mapping.raisePendingFault();
-        } catch (IllegalStateException | InternalError _) {
-            // The key that is affected fails again when it is read.
         }
-        touched = sum;
     }
 
     /** Whether the key's value is worth an excerpt. */
@@ -144,7 +135,7 @@ public final class ExcerptReader {
     }
 
     private boolean copy(Probe probe, long place) {
-        int headBytes = (int) (place >>> HEAD_SHIFT);
+        int headBytes = headBytes(place);
         valueEnd = headBytes + rangeBytes(place);
         if (buffer.length < valueEnd) {
             buffer = new byte[valueEnd];
@@ -161,19 +152,26 @@ public final class ExcerptReader {
         }
     }
 
-    private static long touchRange(Probe probe, long place) {
-        MemorySegment memory = probe.mapping().memory();
-        long start = probe.position + rangeStart(place);
-        int length = Math.min(rangeBytes(place), TOUCH_BYTES);
-        long sum = 0;
-        for (int at = 0; at < length; at += CACHE_LINE_BYTES) {
-            sum += memory.get(JAVA_BYTE, start + at);
+    private void prefetch(int key) {
+        Probe probe = batch.probe(key);
+        long place = remembered[2 * key];
+        if (isKnown(key)) {
+            prefetcher.add(probe.mapping(), probe.position, headBytes(place));
+            prefetcher.add(
+                    probe.mapping(),
+                    probe.position + rangeStart(place),
+                    Math.min(rangeBytes(place), LookupBatch.TOUCH_BYTES));
+        } else if (probe.atEntry()) {
+            prefetcher.add(probe.mapping(), probe.position, Math.min(probe.size, LookupBatch.TOUCH_BYTES));
         }
-        return sum;
     }
 
     private static long checksums(byte[] entry, int ofExcerpt) {
         return (long) LittleEndian.getInt(entry, 0) << Integer.SIZE | Integer.toUnsignedLong(ofExcerpt);
+    }
+
+    private static int headBytes(long place) {
+        return (int) (place >>> HEAD_SHIFT);
     }
 
     private static int rangeStart(long place) {

@@ -29,9 +29,9 @@ public final class LookupBatch {
     }
 
     /** Past this much of an entry, the processor's own prefetcher has caught on. */
-    private static final int TOUCH_BYTES = 1100;
+    static final int TOUCH_BYTES = 1100;
     /** More would push the first ones out of the cache again. */
-    private static final int TOUCH_KEYS = 500;
+    static final int TOUCH_KEYS = 500;
 
     private static final int KEPT_BUFFER_BYTES = 1 << 20;
 

@@ -124,20 +124,26 @@ final class BatchRead {
         return new WaitingReads.Goal(request.datasetId(), request.version(), Map.copyOf(awaitedPositions));
     }
 
-    /** Starts all the disk reads at once, so that they overlap. */
-    void startLoading() {
+    /** Starts all the disk reads at once, so that they overlap. Returns how many. */
+    int startLoading() {
+        int started = 0;
         for (int slot = 0; slot < located; slot++) {
             if (!lookups.isResident(slot)) {
                 lookups.startLoading(slot);
+                started++;
             }
         }
+        return started;
     }
 
     /** The whole reply, which the caller must send. */
     ByteBuf answer(Exchange exchange) {
         View wanted = request.view();
-        lookups.touch();
-        view = wanted == null ? null : new ViewRead(source(), wanted, excerpts, located);
+        if (wanted == null) {
+            lookups.touch();
+        } else {
+            view = new ViewRead(source(), wanted, excerpts, located);
+        }
         ByteBuf out = exchange.allocate(expectedBytes());
         try {
             int start = out.writerIndex();

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 final class ReadMeters {
     final Counter shed;
     final Counter cold;
+    final Counter coldKeys;
 
     private final Clock clock;
     private final Counter keys;
@@ -27,6 +28,7 @@ final class ReadMeters {
         bytes = registry.counter("tarn.read.bytes");
         shed = registry.counter("tarn.read.shed");
         cold = registry.counter("tarn.read.cold");
+        coldKeys = registry.counter("tarn.read.cold.keys");
         latency = Timer.builder("tarn.read.latency")
                 .serviceLevelObjectives(LongStream.of(50, 100, 250, 500, 1000, 2500, 5000, 20_000, 100_000)
                         .mapToObj(micros -> Duration.ofNanos(micros * 1000))

@@ -124,7 +124,7 @@ public final class ReadService implements GetService {
                 BatchRead read = reads.get();
                 try {
                     read.locate(request);
-                    read.startLoading();
+                    meters.coldKeys.increment(read.startLoading());
                     ReadService.this.answer(read, exchange, startNanos);
                 } catch (RuntimeException e) {
                     exchange.fail(TarnException.from(e));
