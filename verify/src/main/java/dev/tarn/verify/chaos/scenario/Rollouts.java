@@ -2,7 +2,7 @@ package dev.tarn.verify.chaos.scenario;
 
 import static dev.tarn.local.Layout.REGIONS;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.verify.chaos.Run;
@@ -97,7 +97,7 @@ final class Rollouts {
     }
 
     private static void advance(Run run, RecordedPush push, String region, Stage from, Stage to) {
-        for (Stage next : Iterables.skip(EnumSet.range(from, to), 1)) {
+        for (Stage next : Sets.difference(EnumSet.range(Stage.BEGUN, to), EnumSet.range(Stage.BEGUN, from))) {
             switch (next) {
                 case BEGUN -> {}
                 case HALF_WRITTEN -> write(run, push, 0.5);
