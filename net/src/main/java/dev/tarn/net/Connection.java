@@ -191,7 +191,7 @@ final class Connection {
     }
 
     private TarnException unavailable(String cause) {
-        return new TarnException(ErrorCode.UNAVAILABLE, "Can't reach " + address + ": " + cause);
+        return TarnException.remote(ErrorCode.UNAVAILABLE, "Can't reach " + address + ": " + cause);
     }
 
     private final class Replies extends Frames.Reader {

@@ -89,7 +89,7 @@ final class Frames {
     }
 
     static TarnException toException(Failure failure) {
-        return new TarnException(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
+        return TarnException.remote(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
     }
 
     /** Hands each whole frame to a subclass in place, without a trip through the pipeline. */

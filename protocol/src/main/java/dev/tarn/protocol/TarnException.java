@@ -19,6 +19,16 @@ public class TarnException extends RuntimeException {
         this.code = code;
     }
 
+    private TarnException(String message, ErrorCode code) {
+        super(message, null, true, false);
+        this.code = code;
+    }
+
+    /** For a failure that happened elsewhere. A stack trace would say nothing, and costs more than a read. */
+    public static TarnException remote(ErrorCode code, String message) {
+        return new TarnException(message, code);
+    }
+
     /** Unwraps a future's failure. Anything but a TarnException counts as INTERNAL. */
     public static TarnException from(Throwable failure) {
         if ((failure instanceof CompletionException || failure instanceof ExecutionException)

@@ -3,11 +3,14 @@ package dev.tarn.bench.peers;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,11 +44,35 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
         return shape.servers() + 2;
     }
 
-    static Cores divide(List<Integer> all, Shape shape) {
-        int rest = all.size() - shape.servers();
+    /** The servers get the CPUs that devices interrupt least. The disk's would pay for every fsync of the log. */
+    static Cores divide(List<Integer> allowed, Shape shape) throws IOException {
+        Multiset<Integer> interrupts = deviceInterrupts();
+        List<Integer> busiestFirst = allowed.stream()
+                .sorted(Comparator.comparingInt(interrupts::count).reversed())
+                .toList();
+        int rest = allowed.size() - shape.servers();
         int support = Math.clamp(rest / 4, 1, MAX_SUPPORT);
-        // The first CPUs take most of the machine's interrupts, so the servers get the last.
-        return new Cores(all.subList(rest, all.size()), all.subList(0, support), all.subList(support, rest));
+        return new Cores(
+                busiestFirst.subList(rest, allowed.size()),
+                busiestFirst.subList(0, support),
+                busiestFirst.subList(support, rest));
+    }
+
+    /** In hundreds, by CPU. */
+    private static Multiset<Integer> deviceInterrupts() throws IOException {
+        List<List<String>> rows = Files.readAllLines(Path.of("/proc/interrupts")).stream()
+                .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+                .toList();
+        Multiset<Integer> counts = HashMultiset.create();
+        for (List<String> row : rows) {
+            for (int column = 0;
+                    row.getFirst().matches("\\d+:") && column < rows.getFirst().size();
+                    column++) {
+                int cpu = Integer.parseInt(rows.getFirst().get(column).substring("CPU".length()));
+                counts.add(cpu, (int) (Long.parseLong(row.get(column + 1)) / 100));
+            }
+        }
+        return counts;
     }
 
     static String list(List<Integer> cpus) {
