@@ -12,5 +12,8 @@
 The last was chosen; the others were not built or measured. The controller takes its census at a fixed pace and answers
 from the finished report, so viewers add no work to its loop. The same census feeds its gauges, so the page and the alerts agree.
 
+Stopping two log nodes showed every region as healthy, and no warning in any server's or controller's log: health is counted
+in heartbeats, and none was saved. The controller now reports that silence itself.
+
 A wrong guess: a server that is in the cluster file but not in the control state was first shown as trouble. Running the
 runbook showed that a removed server then stays on the page until every gateway is restarted.

@@ -11,12 +11,13 @@ name=tarn-${version%.jar}
 
 rm -rf dist
 mkdir -p "dist/$name"
-cp -R build/{tarn,lib,LICENSE} README.md CHANGELOG.md deploy docs "dist/$name"
-git ls-files -z examples python | tar --null -T - -cf - | tar -xf - -C "dist/$name"
+cp -R build/{tarn,lib,LICENSE} "dist/$name"
+# Only tracked files, since keys may have been made under deploy/.
+git ls-files -z README.md CHANGELOG.md deploy docs examples python | tar --null -T - -cf - | tar -xf - -C "dist/$name"
 tar -czf "dist/$name.tar.gz" -C dist "$name"
 rm -r "dist/${name:?}"
 
-# The Spark source's tests use the test cluster, so its modules are built too, and then left out.
+# Modules that only their tests need are built too, and then left out.
 mvn --quiet --batch-mode --projects client,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
   "-DaltDeploymentRepository=release::file:$PWD/dist/maven" source:jar-no-fork deploy
 rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}

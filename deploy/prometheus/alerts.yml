@@ -105,6 +105,11 @@ groups:
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: TarnCertificateExpiring
+        expr: min(tarn_certificate_expiry_seconds) - time() < 30 * 86400
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "A node's certificate expires in {{ $value | humanizeDuration }}. Run `tarn security renew`."
       - alert: TarnUnmonitored
         expr: absent(tarn_controller_active == 1)
         for: 2m

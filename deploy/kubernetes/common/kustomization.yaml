@@ -1,7 +1,10 @@
 namespace: tarn
 resources: [common.yaml]
+# A new name would restart all regions at once.
+generatorOptions: {disableNameSuffixHash: true}
+secretGenerator:
+  - name: tarn-trust
+    files: [security/ca.pem, security/access.json]
 configMapGenerator:
   - name: tarn-cluster
     files: [cluster.toml]
-    # A new name would restart all regions at once.
-    options: {disableNameSuffixHash: true}

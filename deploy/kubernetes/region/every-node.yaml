@@ -18,11 +18,19 @@ spec:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ROLE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['role']"}}}
             - {name: TARN_CLUSTER, value: /etc/tarn/cluster.toml}
-          startupProbe: {httpGet: {path: /live, port: 7403}, periodSeconds: 2, failureThreshold: 60}
-          livenessProbe: {httpGet: {path: /live, port: 7403}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /ready, port: 7403}, periodSeconds: 2, timeoutSeconds: 2}
+          startupProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 60}
+          livenessProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /ready, port: 7403, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: cluster, mountPath: /etc/tarn, readOnly: true}
+            - {name: keys, mountPath: /etc/tarn/security/nodes, readOnly: true}
       volumes:
-        - {name: cluster, configMap: {name: tarn-cluster}}
+        - name: cluster
+          projected:
+            sources:
+              - configMap: {name: tarn-cluster}
+              - secret:
+                  name: tarn-trust
+                  items: [{key: ca.pem, path: security/ca.pem}, {key: access.json, path: security/access.json}]
+        - {name: keys, secret: {secretName: tarn-keys, defaultMode: 0440}}

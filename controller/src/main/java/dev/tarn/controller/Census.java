@@ -41,15 +41,17 @@ final class Census {
         return latest;
     }
 
-    void tick(ClusterState state, long nowMs) {
+    void tick(ClusterState state, long nowMs, boolean logSilent) {
         if (nowMs < nextMs || !membership.complete()) {
             return;
         }
         nextMs = nowMs + PERIOD_MS;
         List<ServerVitals> servers = membership.reports().map(Census::vitals).toList();
         history.add(sample(servers, nowMs));
-        RegionReport.Builder report =
-                RegionReport.newBuilder().addAllServers(servers).addAllHistory(history);
+        RegionReport.Builder report = RegionReport.newBuilder()
+                .addAllServers(servers)
+                .addAllHistory(history)
+                .setLogSilent(logSilent);
         for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
             for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
                 count(dataset, partition, report);

@@ -54,6 +54,7 @@ final class RegionManager {
     private List<Object> reviewedFacts = List.of();
     private boolean assessmentDue = true;
     private boolean planDue = true;
+    private boolean logSilent;
     private boolean planInFlight;
     private boolean reviewScheduled;
     private long reviewGapMs = SHORTEST_REVIEW_GAP_MS;
@@ -122,7 +123,8 @@ final class RegionManager {
         if (membership.expire(nowMs)) {
             factsChanged();
         }
-        if (nowMs - log.feed().freshness().asOfMs() > LOG_SILENT_MS) {
+        watchLog(nowMs);
+        if (logSilent) {
             pushes.assumeNothing();
         }
         assessmentDue |= progress.waitingForStragglers();
@@ -132,7 +134,20 @@ final class RegionManager {
             reviewSoon();
         }
         janitor.tick();
-        census.tick(log.state(), nowMs);
+        census.tick(log.state(), nowMs, logSilent);
+    }
+
+    private void watchLog(long nowMs) {
+        boolean silent = nowMs - log.feed().freshness().asOfMs() > LOG_SILENT_MS;
+        if (silent && !logSilent) {
+            LOG.warn(
+                    "The log has saved nothing from region {} for {} s. Check the log nodes, and the network to them",
+                    term.region(),
+                    LOG_SILENT_MS / 1000);
+        } else if (!silent && logSilent) {
+            LOG.info("The log saves records from region {} again", term.region());
+        }
+        logSilent = silent;
     }
 
     private void heartbeat() {

@@ -95,11 +95,14 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         if (cluster.nodes(Role.CONTROLLER, region).isEmpty()) {
             return "log only";
         }
-        // With the log down no heartbeat is counted, and the state alone would show every region as it last was.
         boolean answers =
                 cluster.nodes(Role.CONTROLLER, region).stream().anyMatch(node -> reports.containsKey(node.name()));
         if (!answers || !States.alive(state, region)) {
             return "unreachable";
+        }
+        // Health is counted in heartbeats, so without the log the state shows every region as it last was.
+        if (report(region).getLogSilent()) {
+            return "read-only";
         }
         if (recorded(region).getDrained()) {
             return "drained";

@@ -15,7 +15,8 @@ const exact = (key, value, context) =>
 
 async function call(path, options, reviver) {
   const headers = {'Content-Type': 'application/json', ...(token && {Authorization: `Bearer ${token}`})};
-  const response = await fetch(path, {...options, headers, signal: AbortSignal.timeout(TIMEOUT_MS)});
+  // With credentials, each refused refresh would open the browser's own password dialog.
+  const response = await fetch(path, {...options, headers, credentials: 'omit', signal: AbortSignal.timeout(TIMEOUT_MS)});
   const body = JSON.parse(await response.text(), reviver);
   if (!response.ok) throw Object.assign(new Error(body.error.message), {status: response.status});
   return body;

@@ -12,7 +12,7 @@ const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 const TONES = {
   healthy: 'good', up: 'good', active: 'good', standby: 'good',
   drained: 'calm', unchecked: 'calm', 'log only': 'calm', unknown: 'calm', held: 'calm', writing: 'calm',
-  sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', aborted: 'bad',
+  sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', 'read-only': 'bad', aborted: 'bad',
 };
 
 let latest = {regions: [], datasets: [], pushes: [], rebuilds: []};

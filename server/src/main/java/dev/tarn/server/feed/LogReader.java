@@ -66,6 +66,7 @@ final class LogReader implements StreamSource {
                 },
                 failure -> {
                     host.count(Count.HEARTBEATS_FAILED, 1);
+                    replica.warn("can't append to the log, so its lag grows", failure.getMessage());
                     next.run();
                 });
     }
