@@ -79,7 +79,9 @@ class AdminCommandsIT {
         cluster.tarn("server", "restore", "west-server-4");
         cluster.tarn("region", "restore", "east");
 
-        assertThat(regions.findValuesAsText("state")).containsExactly("drained", "healthy", "healthy");
+        assertThat(regions)
+                .map(region -> region.get("state").asText())
+                .containsExactly("drained", "healthy", "healthy");
         assertThat(regions.at("/2/drained/0").asText()).isEqualTo("west-server-4");
         assertFails("north", "region", "drain", "north");
         assertFails("no server named ghost", "server", "remove", "ghost");
