@@ -11,6 +11,7 @@ import org.apache.avro.Schema;
 final class JsonWriter {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int FLOATS_AT_ONCE = 256;
 
     private JsonWriter() {}
 
@@ -89,11 +90,32 @@ final class JsonWriter {
     private static void writeArray(Schema item, Cursor in, JsonGenerator json) throws IOException {
         json.writeStartArray();
         for (int count = in.readBlock(); count > 0; count = in.readBlock()) {
-            for (int i = 0; i < count; i++) {
-                write(item, in, json);
+            if (item.getType() == Schema.Type.FLOAT) {
+                writeFloats(count, in, json);
+            } else {
+                for (int i = 0; i < count; i++) {
+                    write(item, in, json);
+                }
             }
         }
         json.writeEndArray();
+    }
+
+    /** Jackson would make a string of each float, and embeddings are most of the work in a large answer. */
+    private static void writeFloats(int count, Cursor in, JsonGenerator json) throws IOException {
+        for (int left = count; left > 0; left -= FLOATS_AT_ONCE) {
+            int now = Math.min(left, FLOATS_AT_ONCE);
+            StringBuilder text = new StringBuilder(now * 12);
+            for (int i = 0; i < now; i++) {
+                float value = in.readFloat();
+                if (Float.isFinite(value)) {
+                    text.append(value).append(',');
+                } else {
+                    text.append('"').append(value).append("\",");
+                }
+            }
+            json.writeRawValue(text.substring(0, text.length() - 1));
+        }
     }
 
     private static void writeMap(Schema item, Cursor in, JsonGenerator json) throws IOException {

@@ -112,6 +112,19 @@ class ValueCodecTest {
     }
 
     @Test
+    void aLongArrayOfFloatsSurvivesJson() {
+        DatasetCodec codec = codec(row("v {'type':'array','items':'float'}"));
+        float[] floats = new float[600];
+        for (int i = 0; i < floats.length; i++) {
+            floats[i] = i % 100 == 0 ? Float.NaN : (float) Math.pow(-1.2, i - 100);
+        }
+        byte[] value = codec.values().fromJava(Map.of("v", floats));
+        byte[] json = codec.values().reader().toJson(value);
+        assertThat(Json.parse(json).at("/v/0").textValue()).isEqualTo("NaN");
+        assertThat(codec.values().fromJson(Json.parse(json))).isEqualTo(value);
+    }
+
+    @Test
     void aCharacterIsEscapedWhereverItStands() {
         DatasetCodec codec = codec(row("s 'string'"));
         for (char odd = 0; odd < 300; odd++) {
