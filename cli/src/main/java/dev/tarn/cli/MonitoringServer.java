@@ -80,6 +80,10 @@ final class MonitoringServer implements AutoCloseable {
     }
 
     private static HttpServer bind(NodeConfig node, @Nullable MonitoringTls tls) {
+        // The JDK's server takes its limits only from these, and by default has none.
+        System.setProperty("jdk.httpserver.maxConnections", "256");
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+        System.setProperty("sun.net.httpserver.maxRspTime", "30");
         try {
             InetSocketAddress address = new InetSocketAddress(node.listen(), node.metricsPort());
             if (tls == null) {

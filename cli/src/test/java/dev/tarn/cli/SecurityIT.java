@@ -222,6 +222,13 @@ class SecurityIT {
     }
 
     @Test
+    void onlyAUserMaySendALargeRedisCommand() throws IOException {
+        String large = "*3\r\n$3\r\nSET\r\n$11\r\nads.blobs:l\r\n$500000\r\n" + "v".repeat(500_000);
+        assertThat(redis(large)).containsExactly("-NOAUTH");
+        assertThat(redis("AUTH " + password("writer"), large)).containsExactly("+OK", "+OK", "+OK");
+    }
+
+    @Test
     void metricsNeedACertificateAndProbesDont() throws Exception {
         NodeConfig node = node(Role.SERVER);
         URI base = URI.create("https://" + node.host() + ":" + node.metricsPort());

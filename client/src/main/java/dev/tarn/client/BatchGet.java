@@ -6,6 +6,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class BatchGet {
     /** Grows with each hedge: a request that is slow twice is probably slow everywhere, and copies only add load. */
     private long graceMs;
 
+    private long startMs = NEVER;
     private boolean backingOff;
     private boolean sessionAhead;
     private boolean passedOverStale;
@@ -78,6 +80,7 @@ final class BatchGet {
 
     /** The parts to send now. Throws when the request has failed. */
     List<Part> next(long nowMs) {
+        startMs = Math.min(startMs, nowMs);
         if (nowMs >= deadlineMs) {
             throw timeout();
         }
@@ -117,6 +120,13 @@ final class BatchGet {
     }
 
     void onReply(VersionRead origin, Part part, GetReply reply, long nowMs) {
+        if (part.sentMs - reply.lagMs() > startMs && lacksTheSession(reply)) {
+            throw new TarnException(
+                    ErrorCode.SESSION_AHEAD,
+                    "The session claims a write or version that "
+                            + route.dataset.getSpec().getName()
+                            + " doesn't have: its token is forged, or the log has lost data. Start a new session");
+        }
         if (reply.lagMs() > BAD_LAG_MS || isCatchingUp(reply)) {
             part.peer().shunUntil(nowMs + SHUN_MS);
         }
@@ -136,6 +146,12 @@ final class BatchGet {
             read.accept(part, reply);
             Limits.check("The size in bytes of a batch-get's values", read.valueBytes, Limits.REQUEST_BYTES);
         }
+    }
+
+    /** From a server that has all that was saved before the read began, this proves that waiting won't help. */
+    private boolean lacksTheSession(GetReply reply) {
+        Outcome lacking = reply.currentVersion() < batch.versionFloor ? Outcome.NO_VERSION : Outcome.BEHIND;
+        return reply.outcomes().length > 0 && Arrays.stream(reply.outcomes()).allMatch(lacking::equals);
     }
 
     private static boolean isCatchingUp(GetReply reply) {

@@ -7,6 +7,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
+import java.util.Arrays;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class FakeNode {
     long position;
 
     long lagMs = 100;
+    /** What it reports when it lacks what a request asks for. */
+    long lagWhenBehindMs = GetReply.UNKNOWN_LAG_MS;
+
     long digest = 7;
     int gets;
     BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
@@ -43,7 +47,10 @@ final class FakeNode {
             throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
         }
         int count = request.keys().length;
-        GetReply reply = new GetReply(knownVersion, lagMs, new Outcome[count], new byte[count][], new long[count]);
+        boolean ahead = request.version() > knownVersion
+                || Arrays.stream(request.minPositions()).allMatch(needed -> needed > position);
+        GetReply reply = new GetReply(
+                knownVersion, ahead ? lagWhenBehindMs : lagMs, new Outcome[count], new byte[count][], new long[count]);
         for (int i = 0; i < count; i++) {
             if (!serving) {
                 reply.outcomes()[i] = Outcome.NOT_SERVING;

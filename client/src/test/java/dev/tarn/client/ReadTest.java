@@ -227,6 +227,19 @@ class ReadTest {
     }
 
     @Test
+    void aForgedSessionFailsOnceAReplicaIsKnownToHaveEverything() {
+        set("", node -> node.lagWhenBehindMs = 700);
+        long max = Long.MAX_VALUE;
+        for (SessionToken token :
+                List.of(new SessionToken(1, max, new long[0]), new SessionToken(1, 1, new long[] {max, max}))) {
+            long startMs = loop.nowMs();
+            ReadOptions options = ReadOptions.in(Session.fromToken(token.encode()));
+            cluster.assertFails(client.raw("d").getAllAsync(KEYS, options), ErrorCode.SESSION_AHEAD);
+            assertThat(loop.nowMs() - startMs).isBetween(700L, 1200L);
+        }
+    }
+
+    @Test
     void overloadIsNeitherMultipliedNorExported() {
         set("east", node -> node.failure = ErrorCode.OVERLOADED);
         for (int i = 0; i < 1000; i++) {

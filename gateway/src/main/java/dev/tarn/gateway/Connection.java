@@ -66,6 +66,11 @@ abstract class Connection<R> {
     /** The last message of a connection whose input is refused. */
     abstract ByteBuf farewell(TarnException cause);
 
+    /** Whether the connection has yet to log in, and so may take none of the shared buffers. */
+    boolean isStranger() {
+        return false;
+    }
+
     /** Call this before the protocol's decoder is added. */
     final void open() {
         channel.pipeline().addLast(new Input());
@@ -231,6 +236,9 @@ abstract class Connection<R> {
             charge();
             if (partialBytes > OWN_BYTES && resources.buffersFull()) {
                 refuse(overloaded("has no room for a large request"));
+            }
+            if (partialBytes > OWN_BYTES && waiting.isEmpty() && isStranger()) {
+                refuse(new TarnException(ErrorCode.UNAUTHENTICATED, "Log in before sending a large request"));
             }
             if (ending) {
                 dropDecoders(context);

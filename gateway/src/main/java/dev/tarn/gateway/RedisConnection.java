@@ -63,6 +63,11 @@ final class RedisConnection extends Connection<RedisCommand> {
         return encode("other", List.of(cause), System.nanoTime());
     }
 
+    @Override
+    boolean isStranger() {
+        return handshake.awaitsLogin();
+    }
+
     private @Nullable Object other(RedisCommand command) {
         if (!BEFORE_LOGIN.contains(command.name())) {
             handshake.requireLogin();

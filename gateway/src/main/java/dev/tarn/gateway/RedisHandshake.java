@@ -39,6 +39,10 @@ final class RedisHandshake {
         return users == null ? datasets : new PermittedDatasets(datasets, () -> login.identify(users));
     }
 
+    boolean awaitsLogin() {
+        return keyring != null && login.equals(Login.NONE);
+    }
+
     /** Throws on a secure cluster until the connection has logged in. */
     void requireLogin() {
         if (keyring != null) {

@@ -129,6 +129,7 @@ public final class KafkaLayout {
                 "min.insync.replicas", String.valueOf(majority()),
                 "unclean.leader.election.enable", "false",
                 "message.timestamp.type", "LogAppendTime",
+                "cleanup.policy", "delete",
                 "retention.ms", "-1",
                 "retention.bytes", "-1",
                 "max.message.bytes", String.valueOf(MAX_BATCH_BYTES),

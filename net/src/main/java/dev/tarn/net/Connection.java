@@ -1,5 +1,6 @@
 package dev.tarn.net;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -223,7 +224,10 @@ final class Connection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            drop(context.channel(), unavailable(String.valueOf(cause.getMessage())));
+            // The root, since BoringSSL wraps why it refused a certificate in a message that says nothing.
+            drop(
+                    context.channel(),
+                    unavailable(String.valueOf(Throwables.getRootCause(cause).getMessage())));
         }
     }
 }

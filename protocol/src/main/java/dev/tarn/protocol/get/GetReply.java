@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * A server's answer to a {@link GetRequest}. The arrays follow its keys.
  *
  * @param currentVersion the newest version that the server knows of
- * @param lagMs the worst lag among the answered keys as the server replied; the client adds the time in flight
+ * @param lagMs the worst lag among the answered keys as the server replied; the client adds the time in flight.
+ *     If no key is answered because the request is ahead of the server, it is the lag of what is behind
  * @param values set where the outcome is FOUND
  * @param positions the position that a replica needs to show this answer or a later one; 0 if the base gave it
  */

@@ -51,6 +51,9 @@ final class BatchRead {
 
     private int located;
     private long freshAsOfMs;
+    /** The same for the replicas that lack what the request asks for. */
+    private long behindFreshAsOfMs;
+
     private @Nullable DatasetView dataset;
     private @Nullable ViewRead view;
 
@@ -69,6 +72,7 @@ final class BatchRead {
         }
         dataset = found;
         freshAsOfMs = found.controlFreshAsOfMs(request.version());
+        behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
         if (slots.length < request.count()) {
             slots = new int[request.count()];
         }
@@ -97,6 +101,7 @@ final class BatchRead {
         long needed = Math.max(version.minPosition(), request.minPosition(key));
         if (position < needed) {
             awaitedPositions.merge(partition, needed, Math::max);
+            behindFreshAsOfMs = Math.min(behindFreshAsOfMs, replicaFreshAsOfMs);
             return position < version.minPosition() ? NO_VERSION : BEHIND;
         }
         freshAsOfMs = Math.min(freshAsOfMs, replicaFreshAsOfMs);
@@ -152,7 +157,9 @@ final class BatchRead {
                 writeAnswer(key, out);
             }
             // Last, so that the lag covers any time spent above. One is added for the clock's rounding.
-            long lagMs = located == 0 ? 0 : loop.nowMs() + 1 - freshAsOfMs;
+            long lagMs = located == 0 && !isAhead()
+                    ? 0
+                    : loop.nowMs() + 1 - (located == 0 ? behindFreshAsOfMs : freshAsOfMs);
             int end = out.writerIndex();
             ReplyCodec.writeHeader(out.writerIndex(start), source().currentVersion(), lagMs, request.count());
             return out.writerIndex(end);

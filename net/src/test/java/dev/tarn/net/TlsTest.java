@@ -1,0 +1,111 @@
+package dev.tarn.net;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.security.Authority;
+import dev.tarn.security.Rights;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+    private static final String HOST = "127.0.0.1";
+
+    @TempDir
+    Path dir;
+
+    private ClusterConfig cluster;
+    private Authority authority;
+
+    @BeforeEach
+    void makeCertificates() throws Exception {
+        cluster = secured("ours");
+        authority = new Authority(cluster);
+    }
+
+    @Test
+    void aNodeMustProveToBeTheHostThatWasCalled() {
+        try (RpcServer right = listen(cluster.asNode("here"));
+                RpcServer wrong = listen(cluster.asNode("elsewhere"));
+                NettyTransport caller = new NettyTransport(cluster.asUser("admin"), 1)) {
+            call(caller, right);
+            assertThatThrownBy(() -> call(caller, wrong)).hasMessageContaining("No subject alternative names matching");
+        }
+    }
+
+    @Test
+    void aUserCantPoseAsANode() {
+        try (RpcServer impostor = listen(cluster.asUser("admin"));
+                NettyTransport caller = new NettyTransport(cluster.asNode("here"), 1)) {
+            assertThatThrownBy(() -> call(caller, impostor)).hasMessageContaining("Extended key usage");
+        }
+    }
+
+    @Test
+    void aCertificateFromAnotherAuthorityIsRefused() throws Exception {
+        ClusterConfig theirs = secured("theirs");
+        Files.copy(dir.resolve("ours/ca.pem"), dir.resolve("theirs/ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+        try (RpcServer server = listen(cluster.asNode("here"));
+                NettyTransport stranger = new NettyTransport(theirs.asNode("here"), 1)) {
+            assertThatThrownBy(() -> call(stranger, server)).hasMessageContaining("Can't reach");
+        }
+    }
+
+    @Test
+    void aRetiredCertificateIsRefusedWhileItsUserGoesOn() throws Exception {
+        authority.setUser("alice", Rights.ALL);
+        Files.copy(dir.resolve("ours/users/alice.pem"), dir.resolve("ours/users/leaked.pem"));
+        try (RpcServer server = listen(cluster.asNode("here"));
+                NettyTransport alice = new NettyTransport(cluster.asUser("alice"), 1);
+                NettyTransport leaked = new NettyTransport(cluster.asUser("leaked"), 1)) {
+            call(alice, server);
+            call(leaked, server);
+            authority.renew(List.of("alice"));
+            authority.retire();
+            await().untilAsserted(
+                            () -> assertThatThrownBy(() -> call(leaked, server)).hasMessageContaining("withdrawn"));
+            await().ignoreExceptions().untilAsserted(() -> call(alice, server));
+        }
+    }
+
+    @Test
+    void keysAreForTheirOwnerAlone() throws Exception {
+        Path key = authority.folder().identity("admin", false);
+        assertThat(Files.getPosixFilePermissions(key)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> Tls.of(cluster.asUser("admin"))).hasMessageContaining("chmod 600");
+    }
+
+    private ClusterConfig secured(String folder) throws Exception {
+        List<NodeConfig> nodes = List.of(
+                new NodeConfig("here", Role.SERVER, "east", "a", HOST, HOST, 1, "unused"),
+                new NodeConfig("elsewhere", Role.SERVER, "east", "a", "other.invalid", HOST, 1, "unused"));
+        ClusterConfig config = new ClusterConfig("one", nodes).securedBy(dir.resolve(folder));
+        new Authority(config).init();
+        return config;
+    }
+
+    private static RpcServer listen(ClusterConfig as) {
+        return RpcServer.start(as, HOST, 0, call -> completedFuture(Reply.getDefaultInstance()));
+    }
+
+    private static void call(NettyTransport caller, RpcServer server) {
+        Call call =
+                Call.newBuilder().setSyncState(SyncState.getDefaultInstance()).build();
+        caller.call(HOST + ":" + server.port(), call, 30_000).join();
+    }
+}

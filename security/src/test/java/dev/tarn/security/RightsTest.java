@@ -1,0 +1,68 @@
+package dev.tarn.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RightsTest {
+    private static final Caller ALICE =
+            new Caller("alice", false, Rights.checked(List.of("ads"), List.of("logs.*"), List.of("own*")));
+
+    @ParameterizedTest
+    @CsvSource({
+        "READ, ads, true",
+        "READ, ads2, false",
+        "WRITE, ads, false",
+        "WRITE, logs.a, true",
+        "WRITE, logs, false",
+        "READ, logs.a, false",
+        "ADMIN, logs.a, false",
+        "READ, own, true",
+        "WRITE, owned, true",
+        "ADMIN, *, false"
+    })
+    void aRightHoldsWhereItsPatternMatches(Right right, String dataset, boolean allowed) {
+        assertThat(ALICE.may(right, dataset)).isEqualTo(allowed);
+    }
+
+    @Test
+    void aStarEndsAPattern() {
+        assertThatThrownBy(() -> Rights.checked(List.of("*.ads"), List.of(), List.of()))
+                .hasMessageContaining("*.ads");
+    }
+
+    @Test
+    void aCommandCantNameOneDatasetAndMakeAnother() {
+        assertRefused(
+                Command.newBuilder()
+                        .setCreateDataset(CreateDataset.newBuilder()
+                                .setSpec(DatasetSpec.newBuilder().setName("ads"))),
+                "admin right on dataset ads");
+    }
+
+    @Test
+    void clusterCommandsAndCheckpointsIgnoreTheDatasetsRights() {
+        assertRefused(Command.newBuilder().setRemoveServer("east-1"), "the whole cluster");
+        assertRefused(Command.newBuilder().setBeginPush(BeginPush.newBuilder().setCheckpointOf(1)), "Only a node");
+    }
+
+    @Test
+    void aNewerAccessFileIsRefused() {
+        assertThatThrownBy(() -> Access.parse("{\"format\": 2, \"groups\": []}"))
+                .hasMessageContaining("format 1");
+    }
+
+    private static void assertRefused(Command.Builder command, String why) {
+        Call call = Call.newBuilder().setCommand(command.setDataset("own")).build();
+        assertThatThrownBy(() -> new CallRules(id -> null).check(ALICE, call)).hasMessageContaining(why);
+    }
+}
