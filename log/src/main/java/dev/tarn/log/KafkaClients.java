@@ -72,7 +72,9 @@ public final class KafkaClients {
         // in a push, while the stream's cursors mostly idle.
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
-        settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, lane.batchBytes);
+        // With few cores, reads would wait behind a large fetch.
+        int burstBytes = Math.min(Runtime.getRuntime().availableProcessors(), 8) * (512 << 10);
+        settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.min(lane.batchBytes, burstBytes));
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);

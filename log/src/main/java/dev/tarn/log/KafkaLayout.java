@@ -111,10 +111,14 @@ public final class KafkaLayout {
         long turn = ((topic.datasetId() ^ topic.pushId()) >>> 32) + partition;
         List<Integer> replicas = new ArrayList<>();
         for (int i = 0; i < regions; i++) {
-            List<Integer> brokers = idsByRegion.get((int) ((turn + i) % regions));
+            int region = (int) ((turn + i) % regions);
+            List<Integer> brokers = idsByRegion.get(region);
             // Without the shift, a region with as many brokers as there are regions would lead from only one.
             long shift = turn / leastCommonMultiple(regions, brokers.size());
-            replicas.add(brokers.get((int) ((turn + shift) % brokers.size())));
+            // Two brokers replicate all that they share through the same few connections. So a push takes other
+            // pairs of brokers than the streams do, and never queues ahead of them.
+            int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
+            replicas.add(brokers.get((int) ((turn + shift + apart) % brokers.size())));
         }
         return replicas;
     }

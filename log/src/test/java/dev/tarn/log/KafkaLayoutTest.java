@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +39,23 @@ class KafkaLayoutTest {
             assertThat(copies.count(broker)).isBetween(720 / brokersPerRegion - 1, 720 / brokersPerRegion + 1);
             assertThat(leaders.count(broker)).isBetween(240 / brokersPerRegion - 1, 240 / brokersPerRegion + 1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 6})
+    void aPushSharesNoPairOfBrokersWithAStream(int brokersPerRegion) {
+        KafkaLayout layout = layout("a", brokersPerRegion);
+        assertThat(pairs(layout, Topic.batch(-77, 1L << 40)))
+                .doesNotContainAnyElementsOf(pairs(layout, Topic.stream(-77)));
+    }
+
+    private static Set<Set<Integer>> pairs(KafkaLayout layout, Topic topic) {
+        Set<Set<Integer>> pairs = new HashSet<>();
+        for (int partition = 0; partition < 720; partition++) {
+            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), topic, partition);
+            pairs.addAll(Sets.combinations(Set.copyOf(replicas), 2));
+        }
+        return pairs;
     }
 
     @Test
