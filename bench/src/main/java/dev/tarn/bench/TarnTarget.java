@@ -9,6 +9,8 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.local.LocalNode;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.View;
@@ -27,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 /** A dataset, read from one region through several Java clients. */
 public final class TarnTarget implements Target, AutoCloseable {
     private static final int PUSH_TASKS = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
-    private static final long TASK_BUFFER_BYTES = 128 << 20;
+    private static final long TASK_BUFFER_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / PUSH_TASKS);
 
+    private final ClusterConfig cluster;
+    private final String region;
     private final String name;
     private final TarnClient client;
     private final RawDataset dataset;
@@ -37,6 +42,8 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** @param servers those whose CPU time counts, if they run on this machine */
     public TarnTarget(ClusterConfig cluster, String region, String name, int clients, List<LocalNode> servers) {
+        this.cluster = cluster;
+        this.region = region;
         this.name = name;
         this.servers = servers;
         client = TarnClient.connect(cluster, region);
@@ -67,15 +74,20 @@ public final class TarnTarget implements Target, AutoCloseable {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
-                .mapToObj(task -> {
-                    TaskWriter writer = job.newTask(TASK_BUFFER_BYTES);
-                    for (long number = task; number < keys; number += PUSH_TASKS) {
-                        writer.put(Corpus.key(number), values.apply(number));
-                    }
-                    return await(writer.finish());
-                })
+                .mapToObj(task -> runTask(job, task, keys, values))
                 .toList();
         return await(job.commit(results));
+    }
+
+    /** A broker takes one request at a time from each connection, so each task has its own, as Spark's executors do. */
+    private TaskResult runTask(PushJob job, int task, long keys, LongFunction<byte[]> values) {
+        try (Log log = new KafkaLog(cluster, region)) {
+            TaskWriter writer = new TaskWriter(log, job.target(), client.admin().newId(), TASK_BUFFER_BYTES);
+            for (long number = task; number < keys; number += PUSH_TASKS) {
+                writer.put(Corpus.key(number), values.apply(number));
+            }
+            return await(writer.finish());
+        }
     }
 
     long rollBack() {
