@@ -84,8 +84,14 @@ public final class ServerCore implements CallHandler {
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
         reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report);
-        inbound = new Budget(resources.loop(), resources.unlimitedBudgets());
-        outbound = new Budget(resources.loop(), resources.unlimitedBudgets());
+        inbound = new Budget(
+                resources.loop(),
+                resources.unlimitedBudgets(),
+                resources.sizes().bulkChunk());
+        outbound = new Budget(
+                resources.loop(),
+                resources.unlimitedBudgets(),
+                resources.sizes().bulkChunk());
         replicas = new Replicas(new Host(node, resources, control::state, catalog, disk, inbound, reporter::sendSoon));
         feeds = new FeedServer(resources, replicas, outbound);
         checkpointer = new Checkpointer(node, resources, activity, control::state, catalog);

@@ -35,15 +35,16 @@ public final class ServerNode implements AutoCloseable {
         Resources resources = new Resources(
                 loop,
                 log,
-                lane(cluster, "live"),
-                lane(cluster, "bulk"),
-                pool("slow"),
+                lane(cluster, "live", Thread.NORM_PRIORITY),
+                lane(cluster, "bulk", Thread.MIN_PRIORITY),
+                pool("slow", Thread.MIN_PRIORITY),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
-                Resources.Sizes.DEFAULT);
+                Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()));
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
-        core = ServerCore.start(cluster, node, resources, catalog, reads::p99Micros);
+        CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
+        core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
         RpcServer listener = RpcServer.start(
                 cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf));
@@ -60,16 +61,20 @@ public final class ServerNode implements AutoCloseable {
         }
     }
 
-    private Resources.Lane lane(ClusterConfig cluster, String name) {
+    private Resources.Lane lane(ClusterConfig cluster, String name, int priority) {
         NettyTransport transport = new NettyTransport(cluster, 1);
         parts.register(transport::close);
-        return new Resources.Lane(transport, pool(name));
+        return new Resources.Lane(transport, pool(name, priority));
     }
 
-    private ExecutorService pool(String name) {
+    private ExecutorService pool(String name, int priority) {
         ExecutorService pool = Executors.newFixedThreadPool(
                 THREADS_PER_POOL,
-                Thread.ofPlatform().daemon().name("tarn-" + name + "-", 1).factory());
+                Thread.ofPlatform()
+                        .daemon()
+                        .priority(priority)
+                        .name("tarn-" + name + "-", 1)
+                        .factory());
         parts.register(pool::shutdown);
         return pool;
     }

@@ -6,6 +6,7 @@ import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Budget.Load;
 import dev.tarn.server.work.Budget.Use;
+import dev.tarn.server.work.Resources;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Many copies that each move a mebibyte in 10 ms, and ask again at once. */
 class BudgetTest {
-    private static final long STEP_BYTES = 1 << 20;
+    private static final int STEP_BYTES = 1 << 20;
 
     private final VirtualLoop loop = new VirtualLoop();
     private final Map<Use, Long> moved = new EnumMap<>(Use.class);
@@ -21,22 +22,28 @@ class BudgetTest {
 
     @Test
     void yieldsToReadsAndSpeedsUpAgain() {
-        start(new Budget(loop, false));
-        assertThat(bytesPerSecond()).isGreaterThan(700 * STEP_BYTES);
+        start(new Budget(loop, false, STEP_BYTES));
+        assertThat(bytesPerSecond()).isGreaterThan(700L * STEP_BYTES);
         load = Load.SUFFERING;
-        assertThat(bytesPerSecond())
-                .isBetween(Budget.SLOWEST_BYTES_PER_SECOND * 9 / 10, Budget.SLOWEST_BYTES_PER_SECOND * 11 / 10);
+        assertThat(bytesPerSecond()).isBetween(15L * STEP_BYTES, 17L * STEP_BYTES);
         assertThat(moved.get(Use.PUSH)).isPositive();
         assertThat(moved.get(Use.REBUILD)).isGreaterThan(2 * moved.get(Use.PUSH));
         load = Load.BUSY;
-        assertThat(bytesPerSecond()).isGreaterThan(200 * STEP_BYTES);
+        assertThat(bytesPerSecond()).isGreaterThan(200L * STEP_BYTES);
+    }
+
+    @Test
+    void aServerWithSmallStepsSlowsDownFurther() {
+        load = Load.SUFFERING;
+        start(new Budget(loop, false, Resources.Sizes.forCores(1).bulkChunk()));
+        assertThat(bytesPerSecond()).isBetween(3L * STEP_BYTES, 5L * STEP_BYTES);
     }
 
     @Test
     void anUnlimitedBudgetHoldsNothingBack() {
         load = Load.SUFFERING;
-        start(new Budget(loop, true));
-        assertThat(bytesPerSecond()).isEqualTo(40 * 100 * STEP_BYTES);
+        start(new Budget(loop, true, STEP_BYTES));
+        assertThat(bytesPerSecond()).isEqualTo(40L * 100 * STEP_BYTES);
     }
 
     private void start(Budget budget) {
@@ -56,7 +63,7 @@ class BudgetTest {
 
     private CompletableFuture<Long> step() {
         CompletableFuture<Long> step = new CompletableFuture<>();
-        loop.schedule(10, () -> step.complete(STEP_BYTES));
+        loop.schedule(10, () -> step.complete((long) STEP_BYTES));
         return step;
     }
 

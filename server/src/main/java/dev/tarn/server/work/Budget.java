@@ -14,9 +14,11 @@ import java.util.function.ToLongFunction;
  * live stream suffer. Rebuilds go before pushes, and neither starves. Call it on the loop alone.
  */
 public final class Budget {
-    public static final long SLOWEST_BYTES_PER_SECOND = 16L << 20;
+    private static final long FEWEST_STEPS_PER_SECOND = 16;
+    private static final long LOWEST_FLOOR = 4L << 20;
+    private static final long HIGHEST_FLOOR = 16L << 20;
     private static final long FASTEST_BYTES_PER_SECOND = 8L << 30;
-    private static final long CAUTIOUS_BYTES_PER_SECOND = 128L << 20;
+    private static final long FIRST_BYTES_PER_SECOND = 128L << 20;
     private static final int CONCURRENT_STEPS = 8;
     private static final int REBUILD_STEPS_PER_PUSH_STEP = 3;
     private static final long BURST_MS = 20;
@@ -35,9 +37,10 @@ public final class Budget {
 
     private final Loop loop;
     private final boolean unlimited;
+    private final long slowestBytesPerSecond;
     private final Deque<Runnable> rebuilds = new ArrayDeque<>();
     private final Deque<Runnable> pushes = new ArrayDeque<>();
-    private volatile long bytesPerSecond = CAUTIOUS_BYTES_PER_SECOND;
+    private volatile long bytesPerSecond = FIRST_BYTES_PER_SECOND;
     private int running;
     private int rebuildStepsInARow;
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
@@ -45,9 +48,10 @@ public final class Budget {
     private long bytesSinceAdjusted;
     private long adjustedMs;
 
-    public Budget(Loop loop, boolean unlimited) {
+    public Budget(Loop loop, boolean unlimited, int stepBytes) {
         this.loop = loop;
         this.unlimited = unlimited;
+        slowestBytesPerSecond = Math.clamp(FEWEST_STEPS_PER_SECOND * stepBytes, LOWEST_FLOOR, HIGHEST_FLOOR);
         adjustedMs = loop.nowMs();
     }
 
@@ -78,12 +82,13 @@ public final class Budget {
     public void adjust(Load load) {
         long nowMs = loop.nowMs();
         long used = bytesSinceAdjusted * 1000 / Math.max(1, nowMs - adjustedMs);
+        long cautious = 2 * slowestBytesPerSecond;
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
-            case BUSY -> Math.min(bytesPerSecond * 5 / 4, Math.max(CAUTIOUS_BYTES_PER_SECOND, 2 * used));
-            case SUFFERING -> Math.min(bytesPerSecond, Math.max(CAUTIOUS_BYTES_PER_SECOND, used)) / 2;
+            case BUSY -> Math.min(bytesPerSecond * 5 / 4, Math.max(cautious, 2 * used));
+            case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) / 2;
         };
-        bytesPerSecond = Math.clamp(next, SLOWEST_BYTES_PER_SECOND, FASTEST_BYTES_PER_SECOND);
+        bytesPerSecond = Math.clamp(next, slowestBytesPerSecond, FASTEST_BYTES_PER_SECOND);
         bytesSinceAdjusted = 0;
         adjustedMs = nowMs;
     }

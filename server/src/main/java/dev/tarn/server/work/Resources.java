@@ -31,5 +31,10 @@ public record Resources(
     /** In bytes: a stream store's largest segment, and a chunk of the live feed and of a copy. */
     public record Sizes(int segment, int liveChunk, int bulkChunk) {
         public static final Sizes DEFAULT = new Sizes(StreamStore.DEFAULT_SEGMENT_BYTES, 1 << 20, 2 << 20);
+
+        /** Reads wait while a chunk of a copy passes, so with few cores the chunks are smaller. */
+        public static Sizes forCores(int cores) {
+            return new Sizes(DEFAULT.segment, DEFAULT.liveChunk, Math.min(DEFAULT.bulkChunk, cores * (256 << 10)));
+        }
     }
 }
