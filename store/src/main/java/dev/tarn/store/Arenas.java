@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.util.function.Supplier;
 
 /** Gives mappings their arenas. Closing a shared one involves every thread of the process. */
+@SuppressWarnings("MustBeClosedChecker") // Each arena is closed with its mapping.
 public final class Arenas {
     private static final ScopedValue<Supplier<Arena>> SOURCE = ScopedValue.newInstance();
 
