@@ -3,7 +3,6 @@ package dev.tarn.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.ClusterState;
@@ -79,7 +78,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         RegionReport report = report(name);
         ArrayNode history = row.putArray("history");
         if (report.getHistoryCount() > 0) {
-            RegionSample now = Iterables.getLast(report.getHistoryList());
+            RegionSample now = report.getHistoryList().getLast();
             describe(now, row)
                     .put("unserved_partitions", report.getUnservedPartitions())
                     .put("endangered_partitions", report.getEndangeredPartitions())

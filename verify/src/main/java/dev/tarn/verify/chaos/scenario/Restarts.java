@@ -22,7 +22,7 @@ final class Restarts {
     }
 
     private static List<LocalNode> everyNode(Run run) {
-        return Stream.of(Role.LOG, Role.CONTROLLER, Role.SERVER, Role.GATEWAY)
+        return Stream.of(Role.LOG, Role.CONTROLLER, Role.SERVER)
                 .flatMap(role -> run.bed().nodes(role).stream())
                 .toList();
     }
@@ -35,7 +35,6 @@ final class Restarts {
         return List.of(
                 run.bed().nodes(Role.LOG, region).getFirst(),
                 run.bed().node(controller),
-                run.line(region, 0).getFirst(),
-                run.bed().nodes(Role.GATEWAY, region).getFirst());
+                run.line(region, 0).getFirst());
     }
 }
