@@ -28,7 +28,7 @@ final class RedisHandshake {
     private boolean resp3;
     private @Nullable String clientName;
 
-    /** @param keyring null if nobody logs in */
+    /** Without a keyring, nobody logs in. */
     RedisHandshake(@Nullable Keyring keyring) {
         this.keyring = keyring;
     }

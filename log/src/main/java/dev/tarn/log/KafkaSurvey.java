@@ -1,6 +1,5 @@
 package dev.tarn.log;
 
-import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ExistingKafka;
@@ -70,8 +69,9 @@ record KafkaSurvey(Admin admin, ExistingKafka kafka, List<String> regions, Kafka
     private CompletableFuture<Void> check(List<ConfigResource> resources) {
         Map<ConfigResource, KafkaFuture<Config>> configs =
                 admin.describeConfigs(resources).values();
-        return CompletableFuture.allOf(
-                Maps.transformEntries(configs, this::check).values().toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(configs.entrySet().stream()
+                .map(entry -> check(entry.getKey(), entry.getValue()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<?> check(ConfigResource resource, KafkaFuture<Config> described) {

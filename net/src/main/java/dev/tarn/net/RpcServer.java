@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
-    /** @param datasetNames by id, for checking a caller's rights */
+    /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
     public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
         private Services behind(Tls tls, Channel channel) {
             Gate gate = new Gate(tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);

@@ -12,7 +12,7 @@ public final class Seats {
     private final long minIdleNanos;
     private final Map<Channel, LongSupplier> taken = new HashMap<>();
 
-    /** @param minIdle a connection that was used within this time keeps its place */
+    /** A connection that was used within {@code minIdle} keeps its place. */
     public Seats(int limit, Duration minIdle) {
         this.limit = limit;
         minIdleNanos = minIdle.toNanos();

@@ -85,7 +85,7 @@ public final class Tls {
     private SSLEngine accept(Channel channel, LoadingCache<Keys, SslContext> contexts) {
         SSLEngine engine = contexts.getUnchecked(keyring.keys()).newEngine(channel.alloc());
         channel.pipeline().addFirst(new SslHandler(engine) {
-            /** Anyone who reaches the port can cause these, so they must not fill the log. */
+            // Anyone who reaches the port can cause these, so they must not fill the log.
             @Override
             public void exceptionCaught(ChannelHandlerContext context, Throwable cause) throws Exception {
                 if (Throwables.getCausalChain(cause).stream().anyMatch(SSLException.class::isInstance)) {
