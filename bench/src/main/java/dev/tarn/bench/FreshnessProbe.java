@@ -15,7 +15,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 
 /** Measures save-to-readable: writes keys of its own, and polls every region until it shows them. */
-final class FreshnessProbe implements AutoCloseable {
+public final class FreshnessProbe implements AutoCloseable {
     private static final double PROBES_PER_SECOND = 10;
     private static final Executor NEXT_POLL = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
     /** Gives up, since a push with a later cut hides a write for good. */
@@ -25,13 +25,20 @@ final class FreshnessProbe implements AutoCloseable {
     private final List<RawDataset> regions;
 
     FreshnessProbe(ClusterConfig cluster, String dataset) {
-        clients = cluster.regions().stream()
-                .map(region -> TarnClient.connect(cluster, region))
-                .toList();
+        this(
+                cluster.regions().stream()
+                        .map(region -> TarnClient.connect(cluster, region))
+                        .toList(),
+                dataset);
+    }
+
+    /** @param clients one in each region, which it closes */
+    public FreshnessProbe(List<TarnClient> clients, String dataset) {
+        this.clients = clients;
         regions = clients.stream().map(client -> client.raw(dataset)).toList();
     }
 
-    void run(Load load, Target target) {
+    public void run(Load load, Target target) {
         Phaser probes = new Phaser(1);
         load.atRate(PROBES_PER_SECOND, new SplittableRandom(), dueNanos -> {
             byte[] key = ("probe:" + UUID.randomUUID()).getBytes(StandardCharsets.US_ASCII);

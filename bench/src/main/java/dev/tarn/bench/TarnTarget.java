@@ -22,6 +22,7 @@ import dev.tarn.push.TaskWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,7 @@ public final class TarnTarget implements Target, AutoCloseable {
     private static final long TASK_BUFFER_BYTES =
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / PUSH_TASKS);
 
-    private final ClusterConfig cluster;
-    private final String region;
+    private final Supplier<Log> logs;
     private final String name;
     private final TarnClient client;
     private final RawDataset dataset;
@@ -42,13 +42,17 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** @param servers those whose CPU time counts, if they run on this machine */
     public TarnTarget(ClusterConfig cluster, String region, String name, int clients, List<LocalNode> servers) {
-        this.cluster = cluster;
-        this.region = region;
+        this(() -> TarnClient.connect(cluster, region), () -> new KafkaLog(cluster, region), name, clients, servers);
+    }
+
+    public TarnTarget(
+            Supplier<TarnClient> connect, Supplier<Log> logs, String name, int clients, List<LocalNode> servers) {
+        this.logs = logs;
         this.name = name;
         this.servers = servers;
-        client = TarnClient.connect(cluster, region);
+        client = connect.get();
         dataset = client.raw(name);
-        readers = Stream.generate(() -> new ClientReader(TarnClient.connect(cluster, region), null))
+        readers = Stream.generate(() -> new ClientReader(connect.get(), null))
                 .limit(clients)
                 .toList();
     }
@@ -57,7 +61,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         create(DatasetSpec.newBuilder().setPartitions(partitions), null);
     }
 
-    void create(DatasetSpec.Builder spec, @Nullable String schema) {
+    public void create(DatasetSpec.Builder spec, @Nullable String schema) {
         await(client.admin().createDataset(spec.setName(name).build(), schema));
     }
 
@@ -81,7 +85,7 @@ public final class TarnTarget implements Target, AutoCloseable {
 
     /** A broker takes one request at a time from each connection, so each task has its own, as Spark's executors do. */
     private TaskResult runTask(PushJob job, int task, long keys, LongFunction<byte[]> values) {
-        try (Log log = new KafkaLog(cluster, region)) {
+        try (Log log = logs.get()) {
             TaskWriter writer = new TaskWriter(log, job.target(), client.admin().newId(), TASK_BUFFER_BYTES);
             for (long number = task; number < keys; number += PUSH_TASKS) {
                 writer.put(Corpus.key(number), values.apply(number));
@@ -94,7 +98,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         return await(client.admin().rollBack(name));
     }
 
-    void delete() {
+    public void delete() {
         await(client.admin().deleteDataset(name));
     }
 

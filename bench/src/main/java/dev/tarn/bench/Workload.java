@@ -107,6 +107,15 @@ public record Workload(
         }
     }
 
+    /** From lines of TOML. */
+    public static Workload of(String toml, String... overrides) {
+        try {
+            return parse(toml, List.of(overrides));
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
     static Workload parse(String toml, List<String> overrides) throws JsonProcessingException {
         ObjectNode settings = TOML.readValue(DEFAULTS, ObjectNode.class);
         settings.setAll(TOML.readValue(toml, ObjectNode.class));

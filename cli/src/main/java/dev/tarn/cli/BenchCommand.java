@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
             PeersCommand.class,
             ColdBenchCommand.class,
             GatewayBenchCommand.class,
+            ControlBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,

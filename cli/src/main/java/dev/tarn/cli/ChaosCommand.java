@@ -96,12 +96,12 @@ final class ChaosCommand extends Subcommand {
     }
 
     private void list() {
-        List<Map<String, String>> entries = Scenarios.ALL.stream()
+        List<Map<String, String>> entries = Scenarios.listed().stream()
                 .map(scenario -> Map.of("name", scenario.name(), "description", scenario.description()))
                 .toList();
         print(
                 Output.of(Map.of("scenarios", entries)),
-                Scenarios.ALL.stream()
+                Scenarios.listed().stream()
                         .map(scenario -> "%-19s %s".formatted(scenario.name(), scenario.description()))
                         .collect(joining("\n")));
     }

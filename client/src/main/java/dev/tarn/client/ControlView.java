@@ -2,9 +2,7 @@ package dev.tarn.client;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
-import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Server;
-import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -115,7 +113,10 @@ final class ControlView {
         return round;
     }
 
-    /** Asks a few servers at once and takes the first answer, so that a silent one costs nothing. */
+    /**
+     * Asks a few servers at once and takes the first answer, so that a silent one costs nothing. Heartbeats are left
+     * out: they don't wake the follower's poll, so waiting for one would be slow.
+     */
     private CompletableFuture<Long> latestOffset() {
         Call call = Call.newBuilder()
                 .setSyncState(SyncState.newBuilder().setNextOffset(state().getNextOffset()))
@@ -125,21 +126,11 @@ final class ControlView {
                         .limit(SYNC_SOURCES)
                         .map(address -> transport
                                 .call(address, call, SYNC_TIMEOUT_MS)
-                                .thenAccept(reply -> first.complete(offsetAfterChanges(reply.getStateUpdate()))))
+                                .thenAccept(reply ->
+                                        first.complete(reply.getStateUpdate().getNotableOffset())))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((done, failure) -> first.complete(0L));
         return first;
-    }
-
-    /** Heartbeats are left out: they don't wake the follower's poll, so waiting for one would be slow. */
-    private static long offsetAfterChanges(StateUpdate update) {
-        long offset = update.getSnapshot().getNextOffset();
-        for (OffsetRecord record : update.getRecordsList()) {
-            if (!record.getRecord().getDecision().hasHeartbeat()) {
-                offset = record.getOffset() + 1;
-            }
-        }
-        return offset;
     }
 
     /** Our region's servers, then the others', then the controllers. */

@@ -18,6 +18,7 @@ final class Route {
     /** By partition, lowest penalty first. */
     final Replica[][] replicas;
 
+    /** No fewer than the servers that have a replica. */
     final int servers;
     /** For older versions: the last time at which each is known to have been current. */
     final Map<Long, Long> currentAsOfMs;

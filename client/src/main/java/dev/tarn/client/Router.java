@@ -8,15 +8,19 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Route} for each dataset that has been read. Looking one up takes no lock. */
 final class Router {
+    private static final Comparator<Replica> BY_PENALTY = Comparator.comparingInt(Replica::penalty);
+
     private final String region;
     private final Peers peers;
     private final StateFollower follower;
@@ -42,7 +46,7 @@ final class Router {
 
     private synchronized @Nullable Route open(String name) {
         Dataset dataset = state.getDatasetsMap().get(name);
-        return dataset == null ? null : routes.computeIfAbsent(name, unused -> build(state, dataset, Map.of()));
+        return dataset == null ? null : routes.computeIfAbsent(name, unused -> build(state, dataset, Map.of(), null));
     }
 
     /** The last time at which the route's version is known to have been current, or Freshness.NEVER. */
@@ -72,9 +76,10 @@ final class Router {
             if (route == null || dataset == null || dataset.getId() != route.dataset.getId()) {
                 routes.remove(name);
             } else if (serversChanged
-                    || !dataset.equals(route.dataset)
                     || !Placements.servingRegions(next, dataset).equals(Placements.servingRegions(previous, dataset))) {
-                routes.put(name, build(next, dataset, history(route, dataset)));
+                routes.put(name, build(next, dataset, history(route, dataset), null));
+            } else if (!dataset.equals(route.dataset)) {
+                routes.put(name, build(next, dataset, history(route, dataset), route));
             }
         }
         freshAsOfMs = nextFreshAsOfMs;
@@ -91,18 +96,49 @@ final class Router {
         return history;
     }
 
-    private Route build(ClusterState state, Dataset dataset, Map<Long, Long> history) {
+    /**
+     * Reads wait for this, so it is kept short even for thousands of partitions.
+     *
+     * @param reusable a route that is still right where the placement hasn't changed
+     */
+    private Route build(ClusterState state, Dataset dataset, Map<Long, Long> history, @Nullable Route reusable) {
         List<String> serving = Placements.servingRegions(state, dataset);
+        List<String> regions =
+                dataset.getPlacementsMap().keySet().stream().sorted().toList();
         Map<String, Replica> byServer = new HashMap<>();
-        Replica[][] replicas = new Replica[dataset.getSpec().getPartitions()][];
+        Function<String, @Nullable Replica> find =
+                name -> state.containsServers(name) ? replica(state.getServersOrThrow(name), serving) : null;
+        Replica[][] replicas =
+                reusable == null ? new Replica[dataset.getSpec().getPartitions()][] : reusable.replicas.clone();
+        List<Replica> line = new ArrayList<>();
         for (int partition = 0; partition < replicas.length; partition++) {
-            replicas[partition] = Placements.replicas(state, dataset, partition).stream()
-                    .map(server -> byServer.computeIfAbsent(server.getName(), name -> replica(server, serving)))
-                    .sorted(Comparator.comparingInt(Replica::penalty))
-                    .limit(Route.MAX_REPLICAS)
-                    .toArray(Replica[]::new);
+            if (reusable != null && samePlaces(reusable.dataset, dataset, regions, partition)) {
+                continue;
+            }
+            line.clear();
+            for (String placedIn : regions) {
+                for (String name :
+                        States.placement(dataset, placedIn, partition).getReplicasList()) {
+                    Replica replica = byServer.computeIfAbsent(name, find);
+                    if (replica != null && line.size() < Route.MAX_REPLICAS) {
+                        line.add(replica);
+                    }
+                }
+            }
+            line.sort(BY_PENALTY);
+            replicas[partition] = line.toArray(new Replica[0]);
         }
-        return new Route(dataset, replicas, byServer.size(), history);
+        int atMost = byServer.size() + (reusable == null ? 0 : reusable.servers);
+        return new Route(dataset, replicas, Math.min(atMost, state.getServersCount()), history);
+    }
+
+    private static boolean samePlaces(Dataset before, Dataset after, List<String> regions, int partition) {
+        for (String region : regions) {
+            if (!States.placement(before, region, partition).equals(States.placement(after, region, partition))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Replica replica(Server server, List<String> servingRegions) {

@@ -7,13 +7,11 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
-import dev.tarn.proto.OffsetRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.runtime.Loop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +36,11 @@ final class ControlLog {
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
 
     /** Records read from a trimmed log, until the snapshot that they follow turns up. */
-    private final List<OffsetRecord> beforeSnapshot = new ArrayList<>();
+    private final TreeMap<Long, ControlRecord> beforeSnapshot = new TreeMap<>();
 
     private Log.@Nullable Cursor cursor;
     private long endAtOpen = Long.MAX_VALUE;
     private long outcomesKnownFrom;
-    private long awaitedOffset;
     private long latestSnapshot;
     private boolean warned;
     private volatile boolean loaded;
@@ -67,11 +64,6 @@ final class ControlLog {
     /** Whether it has read what the log held when it started, and still follows. Any thread may ask. */
     boolean following() {
         return loaded && !stopped;
-    }
-
-    /** Someone may be waiting for servers to get this far. Nobody waits for heartbeats and progress. */
-    long awaitedOffset() {
-        return awaitedOffset;
     }
 
     void open() {
@@ -193,17 +185,12 @@ final class ControlLog {
             fold(offset, record);
             return;
         }
-        beforeSnapshot.add(
-                OffsetRecord.newBuilder().setOffset(offset).setRecord(record).build());
+        beforeSnapshot.put(offset, record);
         ClusterState snapshot = record.getSnapshot();
-        if (record.hasSnapshot()
-                && snapshot.getNextOffset() >= beforeSnapshot.getFirst().getOffset()) {
+        if (record.hasSnapshot() && snapshot.getNextOffset() >= beforeSnapshot.firstKey()) {
             feed.reset(snapshot);
             outcomesKnownFrom = snapshot.getNextOffset();
-            awaitedOffset = snapshot.getNextOffset();
-            beforeSnapshot.stream()
-                    .filter(earlier -> earlier.getOffset() >= snapshot.getNextOffset())
-                    .forEach(earlier -> fold(earlier.getOffset(), earlier.getRecord()));
+            beforeSnapshot.tailMap(snapshot.getNextOffset()).forEach(this::fold);
             beforeSnapshot.clear();
         }
     }
@@ -219,9 +206,6 @@ final class ControlLog {
         }
         if (record.hasSnapshot()) {
             latestSnapshot = Math.max(latestSnapshot, record.getSnapshot().getNextOffset());
-        }
-        if (record.hasCommand() || record.getDecision().hasActivate()) {
-            awaitedOffset = offset + 1;
         }
     }
 }

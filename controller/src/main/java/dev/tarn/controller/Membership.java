@@ -1,32 +1,31 @@
 package dev.tarn.controller;
 
 import dev.tarn.controller.plan.Host;
-import dev.tarn.controller.plan.Readiness;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.runtime.Freshness;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a region's servers are up, and what they hold, by their own reports. */
-final class Membership implements Readiness {
+final class Membership {
     private static final long DOWN_AFTER_MS = 2_000;
     private static final long GONE_AFTER_MS = 30_000;
+    private static final long CALM_AFTER_MS = 5_000;
 
     /** With this share of the servers down, the cause is likelier the network or the power than the servers. */
     private static final double MASS_OUTAGE = 0.3;
 
     private final String region;
-    private final Map<String, Member> members = new TreeMap<>();
-    private final Map<String, Map<ReplicaId, ReplicaReport>> replicas = new HashMap<>();
+    private final Map<String, Member> members = new LinkedHashMap<>();
     private long watchingSinceMs;
     private long patientUntilMs;
 
@@ -40,7 +39,11 @@ final class Membership implements Readiness {
         @Nullable
         ServerReport report;
 
+        /** Where each replica stands in the report. */
+        final Map<ReplicaId, Integer> places = new HashMap<>();
+
         long heardMs = Freshness.NEVER;
+        long strainedMs = Freshness.NEVER;
         Host.Status status = Host.Status.UP;
     }
 
@@ -69,7 +72,6 @@ final class Membership implements Readiness {
         }
         members.entrySet()
                 .removeIf(entry -> entry.getValue().recorded != null && !state.containsServers(entry.getKey()));
-        replicas.keySet().retainAll(members.keySet());
     }
 
     private static Member unheard(Server server) {
@@ -87,12 +89,15 @@ final class Membership implements Readiness {
         member.report = report;
         member.heardMs = nowMs;
         member.status = Host.Status.UP;
+        if (report.getStrained()) {
+            member.strainedMs = nowMs;
+        }
         if (changed) {
-            Map<ReplicaId, ReplicaReport> held = new HashMap<>();
-            report.getReplicasList()
-                    .forEach(replica ->
-                            held.put(new ReplicaId(replica.getDatasetId(), replica.getPartition()), replica));
-            replicas.put(name, held);
+            member.places.clear();
+            for (int i = 0; i < report.getReplicasCount(); i++) {
+                ReplicaReport replica = report.getReplicas(i);
+                member.places.put(new ReplicaId(replica.getDatasetId(), replica.getPartition()), i);
+            }
         }
         return changed;
     }
@@ -107,6 +112,7 @@ final class Membership implements Readiness {
             if (before.getDatasetId() != after.getDatasetId()
                     || before.getPartition() != after.getPartition()
                     || before.getServing() != after.getServing()
+                    || before.getHalted() != after.getHalted()
                     || !before.getReadyPushesList().equals(after.getReadyPushesList())) {
                 return false;
             }
@@ -114,10 +120,14 @@ final class Membership implements Readiness {
         return true;
     }
 
-    /** Judges the silent, and returns whether any verdict changed. */
+    /** Judges the silent and the strained, and returns whether any verdict changed. */
     boolean expire(long nowMs) {
         boolean changed = false;
         for (Member member : members.values()) {
+            if (member.strainedMs != Freshness.NEVER && nowMs - member.strainedMs > CALM_AFTER_MS) {
+                member.strainedMs = Freshness.NEVER;
+                changed = true;
+            }
             long silentMs = nowMs - Math.max(member.heardMs, watchingSinceMs);
             if (silentMs > DOWN_AFTER_MS || member.status != Host.Status.UP) {
                 Host.Status status =
@@ -142,6 +152,11 @@ final class Membership implements Readiness {
     boolean up(String server) {
         Member member = members.get(server);
         return member != null && member.status == Host.Status.UP;
+    }
+
+    boolean strained(String server) {
+        Member member = members.get(server);
+        return member != null && member.strainedMs != Freshness.NEVER;
     }
 
     long count(Host.Status status) {
@@ -203,18 +218,21 @@ final class Membership implements Readiness {
                 .flatMap(member -> Stream.ofNullable(member.report));
     }
 
-    @Override
-    public boolean serving(String server, long datasetId, int partition) {
+    boolean serving(String server, long datasetId, int partition) {
         return replica(server, datasetId, partition).getServing();
     }
 
-    @Override
-    public boolean holds(String server, long datasetId, int partition, long pushId) {
+    boolean holds(String server, long datasetId, int partition, long pushId) {
         return replica(server, datasetId, partition).getReadyPushesList().contains(pushId);
     }
 
+    /** Empty if the server's latest report lacks it. */
     ReplicaReport replica(String server, long datasetId, int partition) {
-        return replicas.getOrDefault(server, Map.of())
-                .getOrDefault(new ReplicaId(datasetId, partition), ReplicaReport.getDefaultInstance());
+        Member member = members.get(server);
+        if (member == null || member.report == null) {
+            return ReplicaReport.getDefaultInstance();
+        }
+        Integer place = member.places.get(new ReplicaId(datasetId, partition));
+        return place == null ? ReplicaReport.getDefaultInstance() : member.report.getReplicas(place);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.controller.plan.Planner;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.LogAdmin;
@@ -7,6 +8,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.Place;
+import dev.tarn.proto.Plan;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.RegionProgress;
@@ -37,12 +39,22 @@ final class RegionManager {
     private static final long SHORTEST_REVIEW_GAP_MS = 10;
     private static final long LOG_SILENT_MS = 10_000;
 
+    /**
+     * Every server and client hears of each plan, so plans keep a distance that grows with the region and with their
+     * size. Servers that flap could otherwise cause plans faster than they spread, and so more flapping.
+     */
+    private static final int SERVERS_PER_MS = 5;
+
+    private static final int PLAN_BYTES_PER_MS = 256;
+    private static final int NAMES_LOGGED = 10;
+
     private final Term term;
     private final Loop loop;
     private final ControlLog log;
     private final RebuildBudget budget;
     private final List<String> expectedServers;
     private final Membership membership;
+    private final ReplicaWatch replicas;
     private final Progress progress;
     private final Pushes pushes;
     private final Janitor janitor;
@@ -59,6 +71,7 @@ final class RegionManager {
     private boolean reviewScheduled;
     private long reviewGapMs = SHORTEST_REVIEW_GAP_MS;
     private long nextHeartbeatMs;
+    private long nextPlanMs;
     private int heartbeatsInFlight;
 
     RegionManager(
@@ -70,7 +83,9 @@ final class RegionManager {
         this.expectedServers = expectedServers;
         startedMs = loop.nowMs();
         nextHeartbeatMs = startedMs;
+        nextPlanMs = startedMs;
         membership = new Membership(term.region(), startedMs);
+        replicas = new ReplicaWatch(term.region(), membership, startedMs);
         progress = new Progress(term.region(), membership);
         pushes = new Pushes(term, log);
         janitor = new Janitor(term, loop, log, admin);
@@ -89,6 +104,7 @@ final class RegionManager {
 
     void assumeNothing() {
         membership.assumeNothing(loop.nowMs());
+        replicas.assumeNothing();
         pushes.assumeNothing();
     }
 
@@ -109,7 +125,7 @@ final class RegionManager {
     void take(ServerReport report) {
         if (membership.take(report, loop.nowMs())) {
             factsChanged();
-        } else if (assessed.getAppliedOffset() < log.awaitedOffset()) {
+        } else if (assessed.getAppliedOffset() < log.feed().awaitedOffset()) {
             reviewSoon();
         }
         report.getFailedPushesList().forEach(pushes::failed);
@@ -120,7 +136,8 @@ final class RegionManager {
         if (outage != Membership.Outage.SMALL || recorded().getDrained()) {
             membership.bePatient(nowMs);
         }
-        if (membership.expire(nowMs)) {
+        boolean serversChanged = membership.expire(nowMs);
+        if (replicas.review(log.state(), nowMs) || serversChanged) {
             factsChanged();
         }
         watchLog(nowMs);
@@ -195,7 +212,8 @@ final class RegionManager {
             judgeOutage();
             next = progress.assess(log.state(), nowMs).setImpaired(outage == Membership.Outage.MAJORITY);
         }
-        RegionProgress now = next.setAppliedOffset(progress.appliedOffset(log.awaitedOffset()))
+        RegionProgress now = next.setAppliedOffset(
+                        progress.appliedOffset(log.feed().awaitedOffset()))
                 .build();
         if (!now.equals(assessed)) {
             assessed = now;
@@ -221,8 +239,13 @@ final class RegionManager {
     }
 
     private void plan(long nowMs) {
-        List<CompletableFuture<Long>> appends = new ArrayList<>();
+        if (nowMs < nextPlanMs) {
+            reviewSoon();
+            return;
+        }
+        nextPlanMs = nowMs + expectedServers.size() / SERVERS_PER_MS;
         List<Server> changed = membership.unrecorded();
+        List<CompletableFuture<Long>> appends = new ArrayList<>();
         if (!changed.isEmpty()) {
             logLosses(changed);
             appends.add(term.decide(Decision.newBuilder()
@@ -234,8 +257,11 @@ final class RegionManager {
                 .filter(dataset -> !starting || dataset.containsPlacements(term.region()))
                 .toList();
         RebuildBudget allowed = outage == Membership.Outage.SMALL ? budget : RebuildBudget.NONE;
-        for (Place place : Planner.plan(term.region(), membership.hosts(), datasets, membership, allowed)) {
-            appends.add(term.decide(Decision.newBuilder().setPlace(place)));
+        List<Place> places = Planner.plan(term.region(), membership.hosts(), datasets, replicas, allowed);
+        if (!places.isEmpty()) {
+            Plan plan = Plan.newBuilder().addAllPlaces(places).build();
+            nextPlanMs += plan.getSerializedSize() / PLAN_BYTES_PER_MS;
+            appends.add(term.decide(Decision.newBuilder().setPlan(plan)));
         }
         planDue = starting;
         if (!appends.isEmpty()) {
@@ -256,7 +282,11 @@ final class RegionManager {
                 .map(Server::getName)
                 .toList();
         if (!lost.isEmpty()) {
-            LOG.warn("Servers of region {} have stopped reporting: {}", term.region(), lost);
+            LOG.warn(
+                    "{} of region {}'s servers have stopped reporting, among them {}",
+                    lost.size(),
+                    term.region(),
+                    Iterables.limit(lost, NAMES_LOGGED));
         }
     }
 

@@ -83,6 +83,35 @@ class ControllerTest {
     }
 
     @Test
+    void aReplicaThatNeverServesIsReplaced() {
+        cluster.servers.get("east-s0").standing = replica -> replica.setServing(false);
+        loop.runFor(100_000);
+        assertThat(replicasOn("east-s0")).isEqualTo(9);
+        loop.runUntil(40_000, () -> replicasOn("east-s0") == 0);
+        assertThat(cluster.lines("east")).allMatch(line -> line.getReplicasCount() == 3);
+
+        cluster.servers.get("east-s0").standing = replica -> replica;
+        loop.runFor(500_000);
+        assertThat(replicasOn("east-s0")).isZero();
+        loop.runUntil(120_000, () -> replicasOn("east-s0") == 9);
+    }
+
+    @Test
+    void aReplicaThatCopiesOrHasHaltedOrHasNoWellPeerStays() {
+        cluster.servers.get("east-s0").standing =
+                replica -> replica.setServing(false).setDiskBytes(loop.nowMs() * 100);
+        cluster.servers.get("west-s0").standing =
+                replica -> replica.setServing(false).setHalted(true);
+        for (int i = 0; i < 4; i++) {
+            boolean serves = i > 0;
+            cluster.servers.get("central-s" + i).standing =
+                    replica -> replica.setServing(serves).setLagMs(60_000);
+        }
+        loop.runFor(200_000);
+        assertThat(List.of("east-s0", "west-s0", "central-s0")).allMatch(server -> replicasOn(server) == 9);
+    }
+
+    @Test
     void anIdleClusterAppendsOnlyHeartbeats() {
         loop.runFor(3000);
         ClusterState before = cluster.state();

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,6 +66,7 @@ final class FakeCluster implements Transport {
         final StateFollower follower;
         boolean buildsBases = true;
         AbortCause failure;
+        UnaryOperator<ReplicaReport.Builder> standing = UnaryOperator.identity();
 
         FakeServer(NodeConfig node) {
             this.node = node;
@@ -108,11 +110,11 @@ final class FakeCluster implements Transport {
                 Placement line = States.placement(dataset, node.region(), partition);
                 if (line.getReplicasList().contains(node.name())
                         || line.getJoiningList().contains(node.name())) {
-                    report.addReplicas(ReplicaReport.newBuilder()
+                    report.addReplicas(standing.apply(ReplicaReport.newBuilder()
                             .setDatasetId(dataset.getId())
                             .setPartition(partition)
                             .setServing(true)
-                            .addAllReadyPushes(ready));
+                            .addAllReadyPushes(ready)));
                 }
             }
         }

@@ -36,6 +36,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return loop;
     }
 
+    /** Another caller on the same threads, with one connection of its own to each node. It closes with this one. */
+    public Transport sibling() {
+        Map<String, Connection> own = new ConcurrentHashMap<>();
+        return new Transport() {
+            @Override
+            public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+                return connection(own, address).send(Request.of(call, timeoutMs));
+            }
+
+            @Override
+            public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+                return connection(own, address).send(Request.of(request, timeoutMs));
+            }
+        };
+    }
+
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
         return connection(forCalls, address).send(Request.of(call, timeoutMs));

@@ -11,8 +11,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.server.feed.Count;
@@ -26,7 +26,6 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -43,6 +42,9 @@ public final class ServerCore implements CallHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
     private static final long FOLLOW_MS = 100;
     private static final long MEASURE_MS = 500;
+
+    /** A large cluster's state is megabytes, and changes all through a rebuild. */
+    private static final int SAVED_STATE_BYTES_PER_MS = 256;
 
     /** Time in the server alone, which leaves the network and the client their share of 5 ms. */
     private static final long SLOW_READ_MICROS = 2_000;
@@ -64,6 +66,8 @@ public final class ServerCore implements CallHandler {
     private volatile long freeDiskBytes;
     private volatile boolean ready;
     private long lastReadP99Micros;
+    private boolean strained;
+    private long nextSaveMs = Long.MIN_VALUE;
     private boolean stateUnsaved;
     private boolean usingDisk;
 
@@ -80,7 +84,7 @@ public final class ServerCore implements CallHandler {
         this.readP99Micros = readP99Micros;
         freeDiskBytes = disk.freeBytes();
         activity = new Activity(resources.loop());
-        List<String> sources = stateSources(cluster, node);
+        List<String> sources = StateSources.of(cluster, node);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
         readRate = new ReadRate(resources.meters(), resources.loop());
         reporter = new Reporter(activity, resources.live().transport(), this::controllerAddress, this::report);
@@ -115,23 +119,15 @@ public final class ServerCore implements CallHandler {
         }
     }
 
-    /** Controllers before servers, and of each, this region's first. */
-    private static List<String> stateSources(ClusterConfig cluster, NodeConfig self) {
-        return Stream.of(Role.CONTROLLER, Role.SERVER)
-                .flatMap(role -> cluster.nodes(role).stream()
-                        .sorted(Comparator.comparing(other -> !other.region().equals(self.region()))))
-                .filter(other -> !other.equals(self))
-                .map(NodeConfig::address)
-                .toList();
-    }
-
     private void run() {
         registerGauges();
         Count.registerAll(resources.meters());
         control.addListener(state -> {
             stateUnsaved = true;
             followControl();
-            reporter.sendSoon();
+            if (control.awaitedOffset() > lastReport.getControlOffset()) {
+                reporter.sendSoon();
+            }
         });
         control.start();
         activity.repeat(FOLLOW_MS, this::followControl);
@@ -147,9 +143,9 @@ public final class ServerCore implements CallHandler {
 
     private void measure() {
         lastReadP99Micros = readP99Micros.getAsLong();
-        Budget.Load load = lastReadP99Micros > SLOW_READ_MICROS || replicas.lagging()
-                ? Budget.Load.SUFFERING
-                : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
+        strained = lastReadP99Micros > SLOW_READ_MICROS || replicas.lagging();
+        Budget.Load load =
+                strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);
         outbound.adjust(load);
         useDisk();
@@ -161,9 +157,13 @@ public final class ServerCore implements CallHandler {
             return;
         }
         usingDisk = true;
-        boolean save = stateUnsaved;
-        stateUnsaved = false;
         ClusterState state = control.state();
+        long nowMs = resources.loop().nowMs();
+        boolean save = stateUnsaved && nowMs >= nextSaveMs;
+        if (save) {
+            stateUnsaved = false;
+            nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
+        }
         Runnable job = () -> {
             freeDiskBytes = disk.freeBytes();
             if (save) {
@@ -194,7 +194,8 @@ public final class ServerCore implements CallHandler {
                 .setControlOffset(control.state().getNextOffset())
                 .setFreeDiskBytes(freeDiskBytes)
                 .setReadP99Micros(lastReadP99Micros)
-                .setKeysPerSecond(readRate.keysPerSecond());
+                .setKeysPerSecond(readRate.keysPerSecond())
+                .setStrained(strained);
         replicas.describe(report);
         lastReport = report.build();
         return lastReport;

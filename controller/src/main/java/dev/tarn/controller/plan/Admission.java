@@ -1,5 +1,6 @@
 package dev.tarn.controller.plan;
 
+import dev.tarn.controller.plan.Readiness.Standing;
 import java.util.Comparator;
 import java.util.Optional;
 
@@ -12,8 +13,14 @@ final class Admission {
         this.budget = budget;
     }
 
+    /** A server that is back with an empty disk copies without being admitted, but takes its share all the same. */
     void countRunning(Line line) {
         line.joining.forEach(target -> count(line, target));
+        for (Node replica : line.replicas) {
+            if (line.is(replica, Standing.LOADING) && line.servingCount() > 0) {
+                count(line, replica);
+            }
+        }
     }
 
     boolean full() {
@@ -22,14 +29,19 @@ final class Admission {
 
     boolean admit(Line line, Node target) {
         boolean sourcesBusy = idlestSource(line)
-                .filter(source -> source.rebuildsOut >= budget.perSource())
+                .filter(source -> source.rebuildsOut >= limit(line, source, budget.perSource()))
                 .isPresent();
-        if (full() || target.rebuildsIn >= budget.perTarget() || sourcesBusy) {
+        if (full() || target.rebuildsIn >= limit(line, target, budget.perTarget()) || sourcesBusy) {
             return false;
         }
         line.joining.add(target);
         count(line, target);
         return true;
+    }
+
+    /** A partition that is down to one replica can't wait for a server's strain to pass. */
+    private int limit(Line line, Node node, int usual) {
+        return node.strained && line.servingCount() > 1 ? Math.min(usual, budget.perStrainedServer()) : usual;
     }
 
     private void count(Line line, Node target) {

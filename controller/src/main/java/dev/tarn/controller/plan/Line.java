@@ -1,6 +1,7 @@
 package dev.tarn.controller.plan;
 
 import com.google.common.collect.Lists;
+import dev.tarn.controller.plan.Readiness.Standing;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
@@ -52,7 +53,15 @@ final class Line {
     }
 
     boolean serving(Node node) {
-        return node.up() && readiness.serving(node.name(), layout.dataset.getId(), partition);
+        return is(node, Standing.SERVING);
+    }
+
+    boolean is(Node node, Standing standing) {
+        return node.up() && readiness.standing(node.name(), layout.dataset.getId(), partition) == standing;
+    }
+
+    private boolean keeps(Node node) {
+        return node.keepsReplicas() && !is(node, Standing.STUCK);
     }
 
     int servingCount() {
@@ -66,7 +75,7 @@ final class Line {
 
     /** Promotes finished rebuilds, drops the replicas that they replace, and cancels those no longer wanted. */
     void finishRebuilds() {
-        joining.removeIf(node -> !node.keepsReplicas());
+        joining.removeIf(node -> !keeps(node));
         List<Node> finished = joining.stream().filter(this::rebuilt).toList();
         joining.removeAll(finished);
         replicas.addAll(finished);
@@ -77,7 +86,7 @@ final class Line {
             leaving = null;
         }
         for (Node node : replicas) {
-            if (node.keepsReplicas() && !node.equals(leaving)) {
+            if (keeps(node) && !node.equals(leaving)) {
                 layout.add(this, node);
             }
         }
@@ -97,7 +106,7 @@ final class Line {
     }
 
     private int worth(Node node) {
-        if (!node.keepsReplicas()) {
+        if (!keeps(node)) {
             return node.up() ? 1 : 0;
         }
         return node.equals(leaving) ? 2 : 3;

@@ -7,16 +7,20 @@ final class Node {
     final int index;
 
     final int zone;
+    final boolean strained;
+    private final boolean shunned;
 
     int replicas;
     int leaders;
     int rebuildsIn;
     int rebuildsOut;
 
-    Node(Host host, int index, int zone) {
+    Node(Host host, int index, int zone, Readiness readiness) {
         this.host = host;
         this.index = index;
         this.zone = zone;
+        strained = readiness.strained(host.name());
+        shunned = readiness.shunned(host.name());
     }
 
     String name() {
@@ -28,7 +32,7 @@ final class Node {
     }
 
     boolean takesReplicas() {
-        return up() && !host.drained();
+        return up() && !host.drained() && !shunned;
     }
 
     boolean keepsReplicas() {

@@ -31,7 +31,7 @@ public final class Planner {
 
     private record Copy(Line line, Node target) {}
 
-    private Planner(List<Host> hosts, RebuildBudget budget) {
+    private Planner(List<Host> hosts, Readiness readiness, RebuildBudget budget) {
         admission = new Admission(budget);
         Map<String, List<Host>> byZone = hosts.stream()
                 .sorted(Comparator.comparing(Host::name))
@@ -40,7 +40,7 @@ public final class Planner {
         for (int rank = 0; nodes.size() < hosts.size(); rank++) {
             for (int zone = 0; zone < zones.size(); zone++) {
                 if (rank < zones.get(zone).size()) {
-                    addNode(new Node(zones.get(zone).get(rank), nodes.size(), zone));
+                    addNode(new Node(zones.get(zone).get(rank), nodes.size(), zone, readiness));
                 }
             }
         }
@@ -53,7 +53,7 @@ public final class Planner {
      */
     public static List<Place> plan(
             String region, List<Host> hosts, Collection<Dataset> datasets, Readiness readiness, RebuildBudget budget) {
-        Planner planner = new Planner(hosts, budget);
+        Planner planner = new Planner(hosts, readiness, budget);
         datasets.stream()
                 .sorted(Comparator.comparing(dataset -> dataset.getSpec().getName()))
                 .forEach(dataset -> planner.load(region, dataset, readiness));

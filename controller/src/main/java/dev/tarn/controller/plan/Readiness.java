@@ -1,9 +1,25 @@
 package dev.tarn.controller.plan;
 
-/** What servers have reported of their replicas. */
+/** What follows from the servers' reports. */
 public interface Readiness {
-    boolean serving(String server, long datasetId, int partition);
+    enum Standing {
+        SERVING,
+        /** Opening its files, catching up, or copying. */
+        LOADING,
+        /** It has stopped getting closer to serving, and is to be replaced. */
+        STUCK,
+        /** It has stopped for good, and its files must stay. */
+        HALTED
+    }
+
+    Standing standing(String server, long datasetId, int partition);
 
     /** Whether the replica could serve a version made from that push. */
     boolean holds(String server, long datasetId, int partition, long pushId);
+
+    /** Whether its reads have lately been slow, or its live stream behind. */
+    boolean strained(String server);
+
+    /** Whether it lately had a stuck replica, and so gets no new one. */
+    boolean shunned(String server);
 }

@@ -24,6 +24,7 @@ final class PlannedRegion implements Readiness {
 
     final Map<String, Host> hosts = new TreeMap<>();
     final Set<String> notServing = new HashSet<>();
+    final Set<String> strained = new HashSet<>();
     RebuildBudget budget = RebuildBudget.DEFAULT;
     boolean rebuildsFinish = true;
     int copies;
@@ -144,7 +145,21 @@ final class PlannedRegion implements Readiness {
     }
 
     @Override
-    public boolean serving(String server, long datasetId, int partition) {
+    public Standing standing(String server, long datasetId, int partition) {
+        return serving(server, datasetId, partition) ? Standing.SERVING : Standing.LOADING;
+    }
+
+    @Override
+    public boolean strained(String server) {
+        return strained.contains(server);
+    }
+
+    @Override
+    public boolean shunned(String server) {
+        return false;
+    }
+
+    private boolean serving(String server, long datasetId, int partition) {
         return !notServing.contains(server)
                 && (rebuildsFinish
                         || States.placement(datasets.get("d" + (datasetId - 1)), REGION, partition)

@@ -64,7 +64,7 @@ class PlannerTest {
     @Test
     void theMostEndangeredPartitionIsRebuiltFirst() {
         PlannedRegion region = new PlannedRegion(7, 7, 21).settle();
-        region.budget = new RebuildBudget(1, 1, 1);
+        region.budget = new RebuildBudget(1, 1, 1, 1);
         List<String> lost = region.placements().get(5).getReplicasList().subList(0, 2);
         lost.forEach(name -> region.set(name, Host.Status.GONE, false));
         region.step();
@@ -72,6 +72,39 @@ class PlannerTest {
                 .filteredOn(line -> line.getJoiningCount() > 0)
                 .singleElement()
                 .matches(line -> line.getReplicasList().containsAll(lost));
+    }
+
+    @Test
+    void aStrainedServerTakesOneRebuildAtATime() {
+        PlannedRegion region = new PlannedRegion(4, 4, 48).settle();
+        region.rebuildsFinish = false;
+        region.addServers(1);
+        region.strained.add("s4");
+        assertThat(region.settle().copies).isEqualTo(1);
+        region.strained.clear();
+        assertThat(region.settle().copies).isEqualTo(RebuildBudget.DEFAULT.perTarget() - 1);
+    }
+
+    @Test
+    void strainDoesNotHoldUpAPartitionWithOneReplicaLeft() {
+        PlannedRegion region = new PlannedRegion(4, 4, 48).settle();
+        region.rebuildsFinish = false;
+        region.strained.addAll(region.hosts.keySet());
+        region.set("s0", Host.Status.GONE, false);
+        assertThat(region.settle().copies).isEqualTo(3);
+        region.set("s1", Host.Status.GONE, false);
+        assertThat(region.settle().copies).isGreaterThan(3);
+    }
+
+    @Test
+    void aServerThatIsBackWithAnEmptyDiskUsesUpTheBudget() {
+        PlannedRegion region = new PlannedRegion(6, 6, 24).settle();
+        region.budget = new RebuildBudget(100, 100, 12, 1);
+        region.notServing.add("s0");
+        region.addServers(1);
+        assertThat(region.settle().copies).isZero();
+        region.notServing.clear();
+        assertThat(region.settle().copies).isPositive();
     }
 
     @Test

@@ -115,7 +115,7 @@ public final class ControlFold {
             case HEARTBEAT -> RegionRules.heartbeat(state, region, decision.getHeartbeat(), decision.getRoomBytes());
             case PROGRESS -> RegionRules.progress(state, region, decision.getProgress());
             case UPDATE_SERVERS -> RegionRules.updateServers(state, region, decision.getUpdateServers());
-            case PLACE -> DatasetRules.place(state, region, decision.getPlace());
+            case PLAN -> decision.getPlan().getPlacesList().forEach(place -> DatasetRules.place(state, region, place));
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");

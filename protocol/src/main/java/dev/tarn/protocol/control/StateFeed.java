@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.OffsetRecord;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,15 @@ public final class StateFeed {
     private static final int TAIL_BYTES = 4 << 20;
     private static final int LONGEST_WAIT_MS = 10_000;
 
+    /** Large answers get half of a 1 Gbit/s link, or a crowd that starts at once would time out and ask again. */
+    private static final int BYTES_PER_MS = 64 << 10;
+
+    private static final int SNAPSHOT_REUSE_MS = 1_000;
+    private static final int BURST_MS = 1_000;
+    private static final int LARGE_BYTES = 64 << 10;
+
     private final Loop loop;
+    private final Fold fold;
     private final Freshness freshness = new Freshness();
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final Set<Waiter> waiters = new LinkedHashSet<>();
@@ -44,8 +54,18 @@ public final class StateFeed {
     private long tailStart;
     private long tailBytes;
     private long notableOffset;
+    private long awaitedOffset;
+    private @Nullable Snapshot recentSnapshot;
+    private long linkBusyUntilMs = Freshness.NEVER;
     private boolean publishing;
     private boolean listenersBehind;
+
+    /** {@link ControlFold#apply}, or something that remembers its results for the many feeds of one process. */
+    public interface Fold {
+        ControlFold.Outcome apply(ClusterState state, long offset, ControlRecord record);
+    }
+
+    private record Snapshot(ByteString bytes, long nextOffset) {}
 
     /** A poll or an {@link #await} that ends when its condition holds, or its time is up. */
     private static final class Waiter {
@@ -61,11 +81,17 @@ public final class StateFeed {
 
     /** Starts from {@link ControlFold#EMPTY}, or from a state that was saved earlier. */
     public StateFeed(Loop loop, ClusterState initial) {
+        this(loop, initial, ControlFold::apply);
+    }
+
+    public StateFeed(Loop loop, ClusterState initial, Fold fold) {
         ControlFold.checkFormat(initial.getFormat());
         this.loop = loop;
+        this.fold = fold;
         this.state = initial;
         this.tailStart = initial.getNextOffset();
         this.notableOffset = initial.getNextOffset();
+        this.awaitedOffset = initial.getNextOffset();
     }
 
     public ClusterState state() {
@@ -75,6 +101,11 @@ public final class StateFeed {
     /** Read it before the state that it is to describe. */
     public Freshness freshness() {
         return freshness;
+    }
+
+    /** Someone may be waiting for servers to get this far. Nobody waits for heartbeats, progress and placement. */
+    public long awaitedOffset() {
+        return awaitedOffset;
     }
 
     /** The listener hears of each new state, except those that differ only by plain heartbeats. */
@@ -94,7 +125,7 @@ public final class StateFeed {
         return waiter.result;
     }
 
-    /** Answers once the caller lacks something of note, or its wait is over. */
+    /** Answers once the caller lacks something of note, or its wait is over. Fails with UNAVAILABLE in a crowd. */
     public CompletableFuture<Reply> answer(SyncState sync) {
         long arrivedMs = loop.nowMs();
         long from = sync.getNextOffset();
@@ -107,9 +138,12 @@ public final class StateFeed {
 
     /** Folds in the next record. */
     public ControlFold.Outcome append(long offset, ControlRecord record) {
-        ControlFold.Outcome outcome = ControlFold.apply(state, offset, record);
+        ControlFold.Outcome outcome = fold.apply(state, offset, record);
         if (offset >= state.getNextOffset()) {
             state = outcome.state();
+            if (record.hasCommand() || record.getDecision().hasActivate()) {
+                awaitedOffset = offset + 1;
+            }
             remember(
                     offset,
                     record.hasSnapshot() ? record.toBuilder().clearSnapshot().build() : record);
@@ -126,6 +160,7 @@ public final class StateFeed {
         ControlFold.checkFormat(snapshot.getFormat());
         if (snapshot.getNextOffset() > state.getNextOffset()) {
             state = snapshot;
+            awaitedOffset = snapshot.getNextOffset();
             tail.clear();
             tailBytes = 0;
             tailStart = snapshot.getNextOffset();
@@ -135,8 +170,10 @@ public final class StateFeed {
     }
 
     private void remember(long offset, ControlRecord record) {
-        tail.addLast(
-                OffsetRecord.newBuilder().setOffset(offset).setRecord(record).build());
+        tail.addLast(OffsetRecord.newBuilder()
+                .setOffset(offset)
+                .setRecord(record.toByteString())
+                .build());
         tailBytes += tail.getLast().getSerializedSize();
         while (tail.size() > TAIL_RECORDS || tailBytes > TAIL_BYTES) {
             OffsetRecord oldest = tail.removeFirst();
@@ -198,24 +235,51 @@ public final class StateFeed {
     }
 
     private Reply reply(long from, long arrivedMs) {
-        StateUpdate.Builder update = StateUpdate.newBuilder();
+        StateUpdate.Builder update =
+                StateUpdate.newBuilder().setNextOffset(state.getNextOffset()).setNotableOffset(notableOffset);
         if (freshness.known()) {
             update.setFreshMs(freshness.relativeTo(arrivedMs));
         }
         if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
-            update.setSnapshot(state);
+            Snapshot snapshot = snapshot();
+            update.setSnapshot(snapshot.bytes()).addAllRecords(recordsFrom(snapshot.nextOffset()));
         } else {
-            Deque<OffsetRecord> missing = new ArrayDeque<>();
-            Iterator<OffsetRecord> newestFirst = tail.descendingIterator();
-            while (newestFirst.hasNext()) {
-                OffsetRecord record = newestFirst.next();
-                if (record.getOffset() < from) {
-                    break;
-                }
-                missing.addFirst(record);
-            }
-            update.addAllRecords(missing);
+            update.addAllRecords(recordsFrom(from));
         }
-        return Reply.newBuilder().setStateUpdate(update).build();
+        Reply reply = Reply.newBuilder().setStateUpdate(update).build();
+        if (reply.getSerializedSize() > LARGE_BYTES) {
+            takeLink(reply.getSerializedSize());
+        }
+        return reply;
+    }
+
+    /** Encoding takes many milliseconds in a large cluster, so those who ask together share one. */
+    private Snapshot snapshot() {
+        if (recentSnapshot == null || recentSnapshot.nextOffset() < tailStart) {
+            recentSnapshot = new Snapshot(state.toByteString(), state.getNextOffset());
+            loop.schedule(SNAPSHOT_REUSE_MS, () -> recentSnapshot = null);
+        }
+        return recentSnapshot;
+    }
+
+    private Deque<OffsetRecord> recordsFrom(long from) {
+        Deque<OffsetRecord> records = new ArrayDeque<>();
+        Iterator<OffsetRecord> newestFirst = tail.descendingIterator();
+        while (newestFirst.hasNext()) {
+            OffsetRecord record = newestFirst.next();
+            if (record.getOffset() < from) {
+                break;
+            }
+            records.addFirst(record);
+        }
+        return records;
+    }
+
+    private void takeLink(int bytes) {
+        long nowMs = loop.nowMs();
+        if (linkBusyUntilMs > nowMs + BURST_MS) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "This node is busy sending the control state to others");
+        }
+        linkBusyUntilMs = Math.max(linkBusyUntilMs, nowMs) + bytes / BYTES_PER_MS;
     }
 }

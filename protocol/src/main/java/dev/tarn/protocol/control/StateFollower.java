@@ -1,8 +1,11 @@
 package dev.tarn.protocol.control;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
@@ -57,10 +60,14 @@ public final class StateFollower implements AutoCloseable {
      * @param initial {@link ControlFold#EMPTY}, or a state that was saved earlier
      */
     public StateFollower(Loop loop, Transport transport, Supplier<List<String>> sources, ClusterState initial) {
+        this(loop, transport, sources, new StateFeed(loop, initial));
+    }
+
+    public StateFollower(Loop loop, Transport transport, Supplier<List<String>> sources, StateFeed feed) {
         this.loop = loop;
         this.transport = transport;
         this.sources = sources;
-        this.feed = new StateFeed(loop, initial);
+        this.feed = feed;
         this.lastProbeMs = loop.nowMs();
     }
 
@@ -76,6 +83,11 @@ public final class StateFollower implements AutoCloseable {
     /** See {@link StateFeed#freshness}. */
     public Freshness freshness() {
         return feed.freshness();
+    }
+
+    /** See {@link StateFeed#awaitedOffset}. Ask on the loop. */
+    public long awaitedOffset() {
+        return feed.awaitedOffset();
     }
 
     /** See {@link StateFeed#addListener}. */
@@ -196,10 +208,16 @@ public final class StateFollower implements AutoCloseable {
     }
 
     private boolean apply(StateUpdate update, long sentMs) {
-        if (update.hasSnapshot()) {
-            feed.reset(update.getSnapshot());
+        try {
+            if (!update.getSnapshot().isEmpty()) {
+                feed.reset(ClusterState.parseFrom(update.getSnapshot()));
+            }
+            for (OffsetRecord record : update.getRecordsList()) {
+                feed.append(record.getOffset(), ControlRecord.parseFrom(record.getRecord()));
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);
         }
-        update.getRecordsList().forEach(record -> feed.append(record.getOffset(), record.getRecord()));
         if (!update.hasFreshMs()) {
             return false;
         }

@@ -206,6 +206,7 @@ final class HostedReplica {
                 .setPartition(id().partition())
                 .setServing(servesCurrentVersion())
                 .addAllReadyPushes(readyPushes())
+                .setHalted(activity.stopped())
                 .setPosition(position())
                 .setLagMs(lagMs())
                 .setDiskBytes(stream().diskBytes() + baseBytes)

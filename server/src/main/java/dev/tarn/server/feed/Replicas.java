@@ -99,7 +99,6 @@ public final class Replicas {
                 .publish(
                         datasets.values(),
                         open.values().stream().map(HostedReplica::view).toList());
-        host.onNews().run();
     }
 
     /** Deletes what was dropped while the server was down. A saved state may be too old to say what that is. */
@@ -155,6 +154,7 @@ public final class Replicas {
                 host, id, dataset, stream, cause -> resources.loop().execute(() -> replace(id, stream, cause)));
         open.put(id, replica);
         replica.start();
+        host.onNews().run();
         publish();
     }
 
@@ -191,6 +191,7 @@ public final class Replicas {
 
     private void drop(HostedReplica replica) {
         open.remove(replica.id());
+        host.onNews().run();
         inTransit.add(replica.id());
         replica.stop()
                 .thenRunAsync(replica::closeFiles, resources.slowWork())

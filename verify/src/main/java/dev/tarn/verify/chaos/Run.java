@@ -193,6 +193,16 @@ public final class Run implements AutoCloseable {
         return client;
     }
 
+    /** For measuring on an idle cluster. */
+    public void withoutTraffic(Runnable work) {
+        clients.keySet().forEach(traffic::leave);
+        try {
+            work.run();
+        } finally {
+            clients.forEach(traffic::join);
+        }
+    }
+
     /** The region goes silent and its processes die, its clients among them. */
     public void loseRegion(String region) {
         traffic.leave(region);

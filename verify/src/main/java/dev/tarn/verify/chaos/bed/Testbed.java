@@ -7,6 +7,8 @@ import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Nothing;
@@ -81,6 +83,11 @@ public final class Testbed implements AutoCloseable {
     /** Connects in the background. The caller closes it. */
     public RegionClient newClient(String region) {
         return new RegionClient(cluster.config(), region);
+    }
+
+    /** As a producer in the region sees it. The caller closes it. */
+    public Log newLog(String region) {
+        return new KafkaLog(Network.forProducer(cluster.config(), region), region);
     }
 
     /** What a server says of its replicas, whatever is cut; empty if it doesn't answer. */

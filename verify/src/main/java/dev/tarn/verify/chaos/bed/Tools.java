@@ -8,11 +8,11 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** The programs that some faults need. */
-final class Tools {
+public final class Tools {
     private Tools() {}
 
     /** Returns what the command printed. */
-    static String run(String... command) {
+    public static String run(String... command) {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -3,8 +3,10 @@ package dev.tarn.verify.chaos.scenario;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.verify.chaos.Scenario;
+import dev.tarn.verify.chaos.load.LoadScenarios;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The named scenarios. */
 public final class Scenarios {
@@ -65,8 +67,13 @@ public final class Scenarios {
 
     private Scenarios() {}
 
+    /** With those that measure speed, which need a quiet machine. */
+    public static List<Scenario> listed() {
+        return Stream.concat(ALL.stream(), LoadScenarios.ALL.stream()).toList();
+    }
+
     public static Scenario named(String name) {
-        return ALL.stream()
+        return listed().stream()
                 .filter(scenario -> scenario.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new TarnException(

@@ -1,0 +1,116 @@
+package dev.tarn.verify.chaos.load;
+
+import static dev.tarn.local.Layout.REGIONS;
+
+import dev.tarn.bench.Corpus;
+import dev.tarn.bench.FreshnessProbe;
+import dev.tarn.bench.Load;
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.WindowReport;
+import dev.tarn.bench.Workload;
+import dev.tarn.client.TarnClient;
+import dev.tarn.local.LocalNode;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.push.PushResult;
+import dev.tarn.verify.chaos.Run;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** A dataset under the benchmarks' load generator, which reads it from the first region and checks every answer. */
+final class Heavy implements AutoCloseable {
+    static final String REGION = REGIONS.getFirst();
+    static final double P99_LIMIT_MS = 5;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Run run;
+    private final String name;
+    private final Corpus corpus;
+    private final TarnTarget target;
+    private long pushes;
+
+    /** Creates the dataset, and pushes to it once. */
+    Heavy(Run run, String name, Workload data, int clients, DatasetSpec.Builder spec) {
+        this.run = run;
+        this.name = name;
+        corpus = new Corpus(data);
+        target = new TarnTarget(() -> connect(REGION), () -> run.bed().newLog(REGION), name, clients, servers(run));
+        target.create(spec.setPartitions(data.partitions()), null);
+        push();
+    }
+
+    Heavy(Run run, String name, Workload data, int clients) {
+        this(run, name, data, clients, DatasetSpec.newBuilder());
+    }
+
+    static List<LocalNode> servers(Run run) {
+        return run.bed().nodes(Role.SERVER, REGION);
+    }
+
+    private TarnClient connect(String region) {
+        return run.await("Connecting", run.newClient(region).client().connected());
+    }
+
+    String name() {
+        return name;
+    }
+
+    PushResult push() {
+        return target.push(corpus, ++pushes);
+    }
+
+    CompletableFuture<List<WindowReport>> start(Workload workload) {
+        Load load = new Load(workload, target, PATIENCE);
+        return inBackground(() -> load.run(List.of(), window -> {}));
+    }
+
+    /** Also measures how soon the writes are readable in every region. */
+    CompletableFuture<List<WindowReport>> startWithProbe(Workload workload) {
+        Load load = new Load(workload, target, PATIENCE);
+        FreshnessProbe probe =
+                new FreshnessProbe(REGIONS.stream().map(this::connect).toList(), name);
+        return inBackground(() -> load.run(List.of(() -> probe.run(load, target)), window -> {}));
+    }
+
+    /** Waits for a load's end, and puts its windows in the timeline. */
+    List<WindowReport> finish(CompletableFuture<List<WindowReport>> load) {
+        List<WindowReport> windows = load.join();
+        run.mark(WindowReport.HEADING);
+        windows.forEach(window -> run.mark(window.line()));
+        long wrong = windows.stream().mapToLong(WindowReport::wrongReads).sum();
+        run.demand().none("No wrong answer from " + name, figures -> wrong);
+        return windows;
+    }
+
+    /** No failed read, and p99 under 5 ms in every window. */
+    void demandUnharmed(String when, List<WindowReport> windows) {
+        long failed = windows.stream().mapToLong(WindowReport::failedReads).sum();
+        run.demand().none(when + ": no failed read", figures -> failed);
+        demandUnder(when + ": read p99", P99_LIMIT_MS, windows, WindowReport::p99Ms);
+    }
+
+    void demandUnder(String what, double limitMs, List<WindowReport> windows, ToDoubleFunction<WindowReport> ms) {
+        double worst = windows.stream().mapToDouble(ms).max().orElseThrow();
+        run.demand().that(format("%s under %,.0f ms", what, limitMs), worst < limitMs, format("%,.2f ms", worst));
+    }
+
+    static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+
+    /** Its clients close with the run. */
+    @Override
+    public void close() {
+        target.delete();
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tarn.verify.chaos.load;
+
+import dev.tarn.verify.chaos.Scenario;
+import java.util.List;
+
+/** Scenarios that put a heavy load beside the checked traffic. They need a quiet machine with room on its disk. */
+public final class LoadScenarios {
+    public static final List<Scenario> ALL = List.of(
+            new Scenario(
+                    "rebuild-storm",
+                    "324 replicas and 10 GB are rebuilt under a drain, a stream and pushes",
+                    Rebuilds::storm),
+            new Scenario(
+                    "rebuild-speed",
+                    "A server is rebuilt on an idle cluster, beside a plain copy of its files",
+                    Rebuilds::speed),
+            new Scenario(
+                    "overload",
+                    "Three times the load that the servers can take, beside a quiet dataset",
+                    Overload::threefold),
+            new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
+            new Scenario("level-pushes", "Resources level off over 20 pushes under a stream", Levels::pushes),
+            new Scenario("level-stream", "Resources level off under a stream with no push", Levels::stream));
+
+    private LoadScenarios() {}
+}

@@ -1,0 +1,136 @@
+package dev.tarn.verify.chaos.load;
+
+import static dev.tarn.verify.chaos.load.Heavy.format;
+
+import dev.tarn.bench.WindowReport;
+import dev.tarn.bench.Workload;
+import dev.tarn.local.LocalNode;
+import dev.tarn.proto.Quota;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.verify.chaos.Run;
+import dev.tarn.verify.chaos.bed.Testbed;
+import dev.tarn.verify.chaos.bed.Tools;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** More reads than the servers can take, and reads that all want the same. */
+final class Overload {
+    private static final int BATCH_KEYS = 100;
+    private static final String DATA = """
+            keys = 100_000
+            partitions = 12
+            value_bytes = 1024
+            batch_keys = 100
+            reads_per_second = 200
+            warmup_seconds = 0
+            """;
+
+    /** Under Zipf's law with this exponent, the first key is half of all. */
+    private static final String HALF_ON_ONE_KEY = "skew = 1.73";
+
+    private static final int CLIENTS = 8;
+    private static final double FIRST_RATE = 1_000;
+    private static final double GROWTH = 1.3;
+    private static final int TRIAL_SECONDS = 2;
+    private static final double LEAST_GOODPUT = 0.85;
+    private static final double MOST_MEMORY_GROWTH = 1.25;
+
+    private Overload() {}
+
+    static void hotKey(Run run) {
+        Workload workload = Workload.of(
+                DATA,
+                HALF_ON_ONE_KEY,
+                "batch_keys = 1",
+                "reads_per_second = " + run.fullOrShort(100_000, 10_000),
+                "writes_per_second = 1000",
+                "warmup_seconds = 10",
+                "seconds = 20");
+        try (Heavy hot = new Heavy(run, "hot", workload, CLIENTS / 2)) {
+            hot.demandUnharmed("With a hot key", hot.finish(hot.start(workload)));
+        }
+    }
+
+    /** The region's servers share one core meanwhile, or no generator on the same machine could overload them. */
+    static void threefold(Run run) {
+        Workload data = Workload.of(DATA);
+        int cores = Runtime.getRuntime().availableProcessors();
+        try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
+                Heavy quiet = new Heavy(run, "quiet", data, 1)) {
+            loud.start(data.at(5 * FIRST_RATE, 10)).join();
+            pin(run, String.valueOf(cores - 1));
+            WindowReport peak = findPeak(run, loud, data);
+            withoutQuota(run, loud, peak);
+            withQuota(run, loud, quiet, peak);
+        } finally {
+            pin(run, "0-" + (cores - 1));
+        }
+    }
+
+    private static void pin(Run run, String cpus) {
+        Heavy.servers(run).forEach(server -> Tools.run("taskset", "-a", "-p", "-c", cpus, Footprint.pid(server)));
+    }
+
+    /** The last rate at which the region itself answers nearly all reads, with no queue that stands. */
+    private static WindowReport findPeak(Run run, Heavy loud, Workload data) {
+        WindowReport best =
+                loud.start(data.at(FIRST_RATE, TRIAL_SECONDS)).join().getFirst();
+        run.mark(WindowReport.HEADING);
+        for (double rate = FIRST_RATE * GROWTH; ; rate *= GROWTH) {
+            double elsewhere = keysReadElsewhere(run);
+            WindowReport trial = loud.start(data.at(rate, TRIAL_SECONDS)).join().getFirst();
+            run.mark(trial.line());
+            double missed = keysReadElsewhere(run) - elsewhere + trial.failedReads() * BATCH_KEYS;
+            if (trial.p50Ms() > Heavy.P99_LIMIT_MS || missed > 0.05 * rate * BATCH_KEYS * TRIAL_SECONDS) {
+                return best;
+            }
+            best = trial;
+        }
+    }
+
+    /** The overload ends at second 15, so the third window begins 5 s after it. */
+    private static void withoutQuota(Run run, Heavy loud, WindowReport peak) {
+        List<LocalNode> servers = Heavy.servers(run);
+        double memoryBefore = Footprint.memoryMb(servers);
+        double elsewhereBefore = keysReadElsewhere(run);
+        run.mark("Three times the peak");
+        List<WindowReport> windows = loud.finish(loud.start(
+                Workload.of(DATA, threeTimes(peak), "seconds = 30", "read_steps = [{at_second = 15, times = 0.1}]")));
+        double goodput = (double) windows.getFirst().keysPerSecond() / peak.keysPerSecond();
+        double keys = windows.stream()
+                .mapToDouble(window -> 10.0 * window.keysPerSecond())
+                .sum();
+        String measured = format(
+                "%.0f%% of %,d keys/s; other regions gave %.0f%% of the run's keys",
+                100 * goodput, peak.keysPerSecond(), 100 * (keysReadElsewhere(run) - elsewhereBefore) / keys);
+        run.demand().that("Goodput stays above 85% of its peak", goodput > LEAST_GOODPUT, measured);
+        double memory = Footprint.memoryMb(servers);
+        run.demand()
+                .that(
+                        "The servers' memory stays flat",
+                        memory <= MOST_MEMORY_GROWTH * memoryBefore,
+                        format("%,.0f MB, then %,.0f", memoryBefore, memory));
+        loud.demandUnharmed("From 5 s after the overload", windows.subList(2, 3));
+    }
+
+    private static void withQuota(Run run, Heavy loud, Heavy quiet, WindowReport peak) {
+        long share = peak.keysPerSecond() / 4 / Heavy.servers(run).size();
+        Quota quota = Quota.newBuilder().setKeysPerSecond(share).build();
+        run.await("The quota", run.client(Heavy.REGION).admin().setQuota(loud.name(), quota));
+        run.mark("Three times the peak, against a quota of a quarter of it");
+        String timing = "warmup_seconds = 3\nseconds = 10";
+        CompletableFuture<List<WindowReport>> bystander = quiet.start(Workload.of(DATA, timing));
+        loud.finish(loud.start(Workload.of(DATA, threeTimes(peak), timing)));
+        quiet.demandUnharmed("Another dataset", quiet.finish(bystander));
+    }
+
+    private static String threeTimes(WindowReport peak) {
+        return "reads_per_second = " + 3 * peak.keysPerSecond() / BATCH_KEYS;
+    }
+
+    private static double keysReadElsewhere(Run run) {
+        return Run.otherRegions(Heavy.REGION).stream()
+                .mapToDouble(region -> Testbed.metric(run.bed().nodes(Role.SERVER, region), "tarn_read_keys_total"))
+                .sum();
+    }
+}
