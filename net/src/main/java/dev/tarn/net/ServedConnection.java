@@ -26,8 +26,6 @@ final class ServedConnection extends Frames.Reader {
     private static final int STALL_LIMIT_S = 30;
 
     private static final int MAX_UNSENT_BYTES = 32 << 20;
-    /** Replies are sent while they are still in the processor's cache. */
-    private static final int FLUSH_BYTES = 400 << 10;
 
     private static final Reply SHED =
             Frames.toReply(new TarnException(ErrorCode.OVERLOADED, "The server has more reads than it can finish"));
@@ -40,10 +38,10 @@ final class ServedConnection extends Frames.Reader {
     private final Buffers.Share share;
     private final int maxRequestBytes;
     private final boolean seated;
+    private final GatheredReplies gathered = new GatheredReplies();
     private volatile long lastUsedNanos = System.nanoTime();
     private boolean greeted;
     private boolean reading;
-    private int unflushedBytes;
     private @Nullable Future<?> stallTimer;
 
     ServedConnection(String clusterId, RpcServer.Services services, Channel channel, Capacity capacity) {
@@ -107,8 +105,7 @@ final class ServedConnection extends Frames.Reader {
         // The decoder's own version would go on reading from a peer that doesn't read its replies.
         discardSomeReadBytes();
         reading = false;
-        unflushedBytes = 0;
-        context.flush();
+        gathered.flush(context);
         share.setPartialBytes(actualReadableBytes());
         if (greeted) {
             lastUsedNanos = System.nanoTime();
@@ -135,6 +132,7 @@ final class ServedConnection extends Frames.Reader {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         setStalled(context, false);
+        gathered.flush(context);
     }
 
     private void setStalled(ChannelHandlerContext context, boolean stalled) {
@@ -163,6 +161,8 @@ final class ServedConnection extends Frames.Reader {
     private final class Exchange implements GetService.Exchange {
         private final ChannelHandlerContext context;
         private final int id;
+        private boolean isGathered;
+        private int start;
 
         Exchange(ChannelHandlerContext context, int id) {
             this.context = context;
@@ -171,14 +171,14 @@ final class ServedConnection extends Frames.Reader {
 
         @Override
         public ByteBuf allocate(int bytes) {
-            ByteBuf out = context.alloc().directBuffer(Frames.HEADER_BYTES + bytes);
-            Frames.begin(out, Frames.GET, id);
+            ByteBuf out = reserve(bytes);
+            start = Frames.begin(out, Frames.GET, id);
             return out;
         }
 
         @Override
         public void reply(ByteBuf allocated) {
-            Frames.end(allocated, 0);
+            Frames.end(allocated, start);
             send(allocated);
         }
 
@@ -201,19 +201,22 @@ final class ServedConnection extends Frames.Reader {
         }
 
         private void send(Reply reply) {
-            ByteBuf out = context.alloc().directBuffer(Frames.HEADER_BYTES + reply.getSerializedSize());
+            ByteBuf out = reserve(reply.getSerializedSize());
             Frames.writeCall(out, id, reply);
             send(out);
         }
 
+        private ByteBuf reserve(int bodyBytes) {
+            int bytes = Frames.HEADER_BYTES + bodyBytes;
+            isGathered = context.executor().inEventLoop() && reading;
+            return isGathered
+                    ? gathered.reserve(context, bytes)
+                    : context.alloc().directBuffer(bytes);
+        }
+
         private void send(ByteBuf frame) {
-            if (context.executor().inEventLoop() && reading) {
-                unflushedBytes += frame.readableBytes();
-                context.write(frame, context.voidPromise());
-                if (unflushedBytes > FLUSH_BYTES) {
-                    unflushedBytes = 0;
-                    context.flush();
-                }
+            if (isGathered) {
+                gathered.commit(context, frame);
             } else {
                 context.writeAndFlush(frame, context.voidPromise());
                 share.update();

@@ -50,6 +50,8 @@ final class BatchRead {
     private int[] slots = {};
 
     private int located;
+    private int replyStart;
+    private int replyBytes;
     private long freshAsOfMs;
     /** The same for the replicas that lack what the request asks for. */
     private long behindFreshAsOfMs;
@@ -151,8 +153,8 @@ final class BatchRead {
         }
         ByteBuf out = exchange.allocate(expectedBytes());
         try {
-            int start = out.writerIndex();
-            out.writerIndex(start + ReplyCodec.HEADER_BYTES);
+            replyStart = out.writerIndex();
+            out.writerIndex(replyStart + ReplyCodec.HEADER_BYTES);
             for (int key = 0; key < request.count(); key++) {
                 writeAnswer(key, out);
             }
@@ -160,9 +162,9 @@ final class BatchRead {
             long lagMs = located == 0 && !isAhead()
                     ? 0
                     : loop.nowMs() + 1 - (located == 0 ? behindFreshAsOfMs : freshAsOfMs);
-            int end = out.writerIndex();
-            ReplyCodec.writeHeader(out.writerIndex(start), source().currentVersion(), lagMs, request.count());
-            return out.writerIndex(end);
+            replyBytes = out.writerIndex() - replyStart;
+            ReplyCodec.writeHeader(out.writerIndex(replyStart), source().currentVersion(), lagMs, request.count());
+            return out.writerIndex(replyStart + replyBytes);
         } catch (RuntimeException e) {
             out.release();
             throw e;
@@ -215,7 +217,7 @@ final class BatchRead {
         long headBytes = (long) (request.count() + 3) * ReplyCodec.MAX_ANSWER_HEAD_BYTES;
         Limits.check(
                 "The size in bytes of a batch-get's values",
-                out.writerIndex() - headBytes + length,
+                out.writerIndex() - replyStart - headBytes + length,
                 Limits.REQUEST_BYTES);
         ReplyCodec.writeAnswerHead(out, Outcome.FOUND, position, length);
         out.writeBytes(bytes, start, length);
@@ -274,6 +276,10 @@ final class BatchRead {
 
     int keys() {
         return request.count();
+    }
+
+    int replyBytes() {
+        return replyBytes;
     }
 
     int waitMs() {

@@ -93,8 +93,8 @@ public final class ReadService implements GetService {
 
     private void answer(BatchRead read, Exchange exchange, long startNanos) {
         ByteBuf reply = read.answer(exchange);
-        quotas.charge(read.dataset(), read.keys(), reply.readableBytes());
-        meters.record(read.keys(), reply.readableBytes(), startNanos);
+        quotas.charge(read.dataset(), read.keys(), read.replyBytes());
+        meters.record(read.keys(), read.replyBytes(), startNanos);
         exchange.reply(reply);
     }
 

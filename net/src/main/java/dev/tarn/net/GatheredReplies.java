@@ -1,0 +1,59 @@
+package dev.tarn.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replies to the requests that one connection has delivered together. Small ones share a buffer, since a buffer
+ * and its trip through the pipeline cost as much as reading a key. Only the event loop may use it.
+ */
+final class GatheredReplies {
+    private static final int SHARED_BYTES = 32 << 10;
+    /** Replies are sent while they are still in the processor's cache. */
+    private static final int FLUSH_BYTES = 400 << 10;
+
+    private @Nullable ByteBuf buffer;
+    /** Bytes past this belong to a reply that was given up. */
+    private int committed;
+
+    private int unflushedBytes;
+
+    /** Room for a frame. The caller holds a reference, and passes it to {@link #commit} or releases it. */
+    ByteBuf reserve(ChannelHandlerContext context, int bytes) {
+        ByteBuf shared = buffer;
+        if (shared == null || shared.capacity() - committed < bytes) {
+            // The first may be the only one.
+            int capacity = shared == null ? bytes : Math.max(bytes, SHARED_BYTES);
+            write(context);
+            shared = context.alloc().directBuffer(capacity);
+            buffer = shared;
+        }
+        return shared.writerIndex(committed).retain();
+    }
+
+    void commit(ChannelHandlerContext context, ByteBuf reserved) {
+        unflushedBytes += reserved.writerIndex() - committed;
+        committed = reserved.writerIndex();
+        reserved.release();
+        if (unflushedBytes > FLUSH_BYTES) {
+            flush(context);
+        }
+    }
+
+    void flush(ChannelHandlerContext context) {
+        write(context);
+        unflushedBytes = 0;
+        context.flush();
+    }
+
+    private void write(ChannelHandlerContext context) {
+        ByteBuf full = buffer;
+        if (full != null) {
+            full.writerIndex(committed);
+            buffer = null;
+            committed = 0;
+            context.write(full, context.voidPromise());
+        }
+    }
+}
