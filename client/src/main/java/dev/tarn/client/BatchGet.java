@@ -223,7 +223,7 @@ final class BatchGet {
     }
 
     private void resume() {
-        sessionAhead = isSessionAhead();
+        sessionAhead |= isSessionAhead();
         resumeAtMs = NEVER;
         backingOff = false;
         unreached.clear();

@@ -17,6 +17,8 @@ final class VersionRead {
     private static final int CATCH_UP_WAIT_MS = 20;
     /** A part's allowance for its size. */
     private static final int KEYS_PER_MS = 100;
+    /** In an outage every waiting read asks every replica again and again, which would bury the client's own threads. */
+    private static final int MAX_CALLS_WHILE_DOWN = 32;
 
     final long version;
     final byte[] @Nullable [] values;
@@ -92,6 +94,7 @@ final class VersionRead {
             }
         }
         unsent.clear();
+        List<Part> parts = new ArrayList<>(cover.parts().size());
         for (Part part : cover.parts()) {
             part.sentMs = nowMs;
             part.waitMs = waitMs;
@@ -100,9 +103,13 @@ final class VersionRead {
             if (part.peer().down() || part.replica.penalty() >= Penalty.DOWN) {
                 // Worth asking as a last resort, but not worth waiting for.
                 release(part);
+                if (part.peer().inFlight.get() >= MAX_CALLS_WHILE_DOWN) {
+                    continue;
+                }
             }
+            parts.add(part);
         }
-        return cover.parts();
+        return parts;
     }
 
     void accept(Part part, GetReply reply) {

@@ -168,6 +168,23 @@ class ReadTest {
     }
 
     @Test
+    void readsThatWaitOutAnOutageDontPileUpCalls() {
+        read();
+        set("", node -> node.silent = true);
+        start();
+        loop.run(5_000);
+        long before = cluster.gets("");
+        for (int i = 0; i < 500; i++) {
+            start();
+            loop.run(10);
+        }
+        assertThat(cluster.gets("") - before).isLessThan(2_000);
+
+        set("", node -> node.silent = false);
+        assertThat(read().values()).isNotEmpty();
+    }
+
+    @Test
     void theWholeRequestMovesToAVersionThatOnePartShows() {
         set("east-0", node -> node.knownVersion = 2);
         set("east-1", node -> node.knownVersion = 2);
