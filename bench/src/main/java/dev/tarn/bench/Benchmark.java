@@ -8,11 +8,14 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.push.PushJob;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Future.State;
 import java.util.concurrent.FutureTask;
@@ -27,7 +30,10 @@ public final class Benchmark {
     private final Corpus corpus;
     private final Consumer<String> progress;
     private final List<EventReport> events = new ArrayList<>();
+    private final Queue<Held> held = new ArrayDeque<>();
     private long pushes;
+
+    private record Held(TarnTarget.Written push, long tag) {}
 
     /** @param seconds from the command until the healthy regions served the version */
     public record EventReport(int atSecond, String action, long version, double seconds) {}
@@ -109,14 +115,35 @@ public final class Benchmark {
 
     private void perform(Event event, Load load) {
         Stopwatch watch = Stopwatch.createStarted();
-        boolean isPush = event.action() == Workload.Action.PUSH;
-        long version = isPush ? target.push(corpus, ++pushes).version() : target.rollBack();
-        if (isPush && !load.checker().shows(version, pushes)) {
-            throw new TarnException(ErrorCode.CORRUPT, "Version " + version + " showed another push's values");
-        }
-        String action = isPush ? "push" : "rollback";
+        long version = switch (event.action()) {
+            case PUSH -> checked(load, target.push(corpus, ++pushes).version(), pushes);
+            case HOLD -> hold();
+            case RELEASE -> release(load);
+            case ROLLBACK -> target.rollBack();
+        };
+        String action = event.action().name().toLowerCase(Locale.ROOT);
         events.add(new EventReport(
                 event.atSecond(), action, version, watch.elapsed().toMillis() / 1000.0));
-        progress.accept("The " + action + " is served as version " + version + " after " + watch);
+        String outcome = version == 0 ? "loaded" : "served as version " + version;
+        progress.accept("The " + action + " is " + outcome + " after " + watch);
+    }
+
+    private long hold() {
+        TarnTarget.Written written = target.writePush(corpus, ++pushes);
+        held.add(new Held(written, pushes));
+        return written.commit(PushJob.Option.HOLD).version();
+    }
+
+    private long release(Load load) {
+        Workload.require(!held.isEmpty(), "A release needs a hold before it");
+        Held next = held.remove();
+        return checked(load, target.release(next.push), next.tag);
+    }
+
+    private static long checked(Load load, long version, long tag) {
+        if (!load.checker().shows(version, tag)) {
+            throw new TarnException(ErrorCode.CORRUPT, "Version " + version + " showed another push's values");
+        }
+        return version;
     }
 }

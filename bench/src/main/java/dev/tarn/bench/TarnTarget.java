@@ -69,18 +69,38 @@ public final class TarnTarget implements Target, AutoCloseable {
         return client.admin().state().containsDatasets(name);
     }
 
+    /** A push that the log has whole. */
+    public record Written(PushJob job, List<TaskResult> results) {
+        public PushResult commit(PushJob.Option... options) {
+            return await(job.commit(results, options));
+        }
+    }
+
     /** Pushes every key with the given tag, and returns once it is served. */
     public PushResult push(Corpus corpus, long tag) {
-        return push(corpus.keys(), number -> corpus.value(number, tag));
+        return writePush(corpus, tag).commit();
     }
 
     public PushResult push(int keys, LongFunction<byte[]> values) {
+        return writePush(keys, values).commit();
+    }
+
+    public Written writePush(Corpus corpus, long tag) {
+        return writePush(corpus.keys(), number -> corpus.value(number, tag));
+    }
+
+    private Written writePush(int keys, LongFunction<byte[]> values) {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
                 .mapToObj(task -> runTask(job, task, keys, values))
                 .toList();
-        return await(job.commit(results));
+        return new Written(job, results);
+    }
+
+    long release(Written held) {
+        await(client.admin().releasePush(name, held.job.target().pushId()));
+        return await(held.job.awaitDone()).version();
     }
 
     /** A broker takes one request at a time from each connection, so each task has its own, as Spark's executors do. */

@@ -71,6 +71,11 @@ public record Workload(
     public enum Action {
         @JsonProperty("push")
         PUSH,
+        /** Loads a push, and leaves it for the next release. */
+        @JsonProperty("hold")
+        HOLD,
+        @JsonProperty("release")
+        RELEASE,
         @JsonProperty("rollback")
         ROLLBACK
     }
@@ -121,6 +126,12 @@ public record Workload(
         settings.setAll(TOML.readValue(toml, ObjectNode.class));
         settings.setAll(TOML.readValue(String.join("\n", overrides), ObjectNode.class));
         return TOML.treeToValue(settings, Workload.class);
+    }
+
+    /** Keys and values, with no traffic. */
+    public static Workload ofData(int keys, int valueBytes) {
+        return new Workload(
+                1, keys, 0, Spread.exactly(valueBytes), Spread.exactly(1), 0, 0, 0, 0, 0, 0, 1, List.of(), List.of());
     }
 
     /** The same data and mix, at another rate and for another time. */

@@ -7,6 +7,7 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.verify.chaos.bed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
             ColdBenchCommand.class,
             GatewayBenchCommand.class,
             ControlBenchCommand.class,
+            PushSpeedCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,
@@ -46,8 +48,11 @@ final class BenchCommand extends Subcommand {
     @Option(names = "--secure", description = "Give the throwaway cluster TLS, users and rights.")
     private boolean secure;
 
+    @Option(names = "--round-trip", paramLabel = "MS", description = "Between the throwaway cluster's regions.")
+    private int roundTripMs;
+
     @Override
-    void run() throws IOException {
+    void run() throws IOException, InterruptedException {
         if (file == null || clients < 1) {
             throw wrongUsage(file == null ? "Name a workload file, or peers" : "--clients must be at least 1");
         }
@@ -56,7 +61,15 @@ final class BenchCommand extends Subcommand {
             measure(workload, cluster(), region(), List.of());
             return;
         }
-        LocalCluster local = throwawayCluster(checkUsage(() -> Layout.onFreePorts(servers)), secure);
+        Layout layout = checkUsage(() -> Layout.onFreePorts(servers));
+        if (roundTripMs < 0 || (roundTripMs > 0 && secure)) {
+            throw wrongUsage("--round-trip can't be negative, or go with --secure");
+        }
+        if (roundTripMs > 0) {
+            measureFarApart(layout, file);
+            return;
+        }
+        LocalCluster local = throwawayCluster(layout, secure);
         String region = Layout.REGIONS.getFirst();
         List<LocalNode> readFrom =
                 local.nodes(node -> node.role() == Role.SERVER && node.region().equals(region));
@@ -70,6 +83,23 @@ final class BenchCommand extends Subcommand {
         Runtime.getRuntime().addShutdownHook(new Thread(local::destroy));
         local.up();
         return local;
+    }
+
+    /** The load comes from a second process, since a JVM reads its host names' file only as it starts. */
+    private void measureFarApart(Layout layout, Path workload) throws IOException, InterruptedException {
+        try (Testbed bed = new Testbed(Files.createTempDirectory("tarn-bench"), layout)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(bed.cluster()::destroy));
+            bed.setRoundTrip(roundTripMs);
+            bed.cluster().up();
+            List<String> arguments = new ArrayList<>(List.of("bench", "" + workload, "--clients=" + clients));
+            overrides.forEach(override -> arguments.add("--set=" + override));
+            if (json()) {
+                arguments.add("--json");
+            }
+            if (bed.runTarnIn(Layout.REGIONS.getFirst(), arguments) != 0) {
+                markFailed();
+            }
+        }
     }
 
     private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom) {

@@ -42,6 +42,10 @@ public final class KafkaClients {
     }
 
     Producer<byte[], byte[]> producer(Lane lane) {
+        return new KafkaProducer<>(producerSettings(lane), new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    private Map<String, Object> producerSettings(Lane lane) {
         Map<String, Object> settings = common(lane);
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
@@ -56,6 +60,14 @@ public final class KafkaClients {
         settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, lane.requestsInFlight);
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaLayout.MAX_BATCH_BYTES);
         settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(12, MIN_BUFFER_BYTES, 256 << 20));
+        return settings;
+    }
+
+    /** Kafka's ordinary blocking producer with a push's batch sizes, which benchmarks compare pushes with. */
+    public Producer<byte[], byte[]> bareProducer() {
+        Map<String, Object> settings = producerSettings(Lane.BULK);
+        settings.remove(ProducerConfig.MAX_BLOCK_MS_CONFIG);
+        settings.remove(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 

@@ -1,5 +1,7 @@
 package dev.tarn.bench.peers;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
@@ -17,9 +19,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -35,7 +39,8 @@ final class ValkeyTarget implements Target, AutoCloseable {
             min-string-size-avoid-copy-reply 8192
             disable-thp no
             """;
-    private static final int LOAD_PIPELINE = 1000;
+    private static final int LOAD_PIPELINE = 32;
+    private static final int KEYS_PER_MSET = 100;
 
     private final List<Process> processes = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
@@ -72,14 +77,21 @@ final class ValkeyTarget implements Target, AutoCloseable {
     }
 
     void load(Corpus corpus) {
-        List<CompletableFuture<?>> pipeline = new ArrayList<>();
-        for (int number = 0; number < corpus.keys(); number++) {
-            pipeline.add(write(Corpus.key(number), corpus.value(number, 1)));
-            if (pipeline.size() == LOAD_PIPELINE || number == corpus.keys() - 1) {
-                pipeline.forEach(CompletableFuture::join);
-                pipeline.clear();
+        Queue<CompletableFuture<?>> pipeline = new ArrayDeque<>();
+        for (int first = 0; first < corpus.keys(); first += KEYS_PER_MSET) {
+            ListMultimap<Integer, byte[]> byShard = ArrayListMultimap.create();
+            for (int number = first; number < Math.min(first + KEYS_PER_MSET, corpus.keys()); number++) {
+                byte[] key = Corpus.key(number);
+                byShard.putAll(shardOf(key), List.of(key, corpus.value(number, 1)));
+            }
+            for (int shard : byShard.keySet()) {
+                pipeline.add(clients.getLast().shards.get(shard).mset(byShard.get(shard)));
+            }
+            while (pipeline.size() > LOAD_PIPELINE) {
+                pipeline.remove().join();
             }
         }
+        pipeline.forEach(CompletableFuture::join);
     }
 
     @Override

@@ -72,6 +72,10 @@ public final class Network implements AutoCloseable {
         route(from, to).cut = true;
     }
 
+    void setRoundTrip(int ms) {
+        REGIONS.forEach(from -> REGIONS.forEach(to -> route(from, to).delayMs = from.equals(to) ? 0 : ms / 2));
+    }
+
     void heal() {
         REGIONS.forEach(from -> REGIONS.forEach(to -> route(from, to).cut = false));
     }

@@ -3,6 +3,7 @@ package dev.tarn.verify.chaos.bed;
 import static dev.tarn.local.Layout.REGIONS;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.local.Installation;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -119,7 +120,25 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    LocalCluster cluster() {
+    /** The same between any two regions. */
+    public void setRoundTrip(int ms) {
+        network.setRoundTrip(ms);
+    }
+
+    /** Runs a command on the cluster from within a region, with this process's output, and returns its exit code. */
+    public int runTarnIn(String region, List<String> arguments) throws IOException, InterruptedException {
+        ProcessBuilder tarn =
+                new ProcessBuilder("" + Installation.launcher(), "--cluster", "" + cluster.file(), "--region", region);
+        tarn.command().addAll(arguments);
+        tarn.environment()
+                .merge(
+                        "TARN_JAVA_OPTS",
+                        "-Djdk.net.hosts.file=" + hostsFile(region),
+                        (own, added) -> own + " " + added);
+        return tarn.inheritIO().start().waitFor();
+    }
+
+    public LocalCluster cluster() {
         return cluster;
     }
 
