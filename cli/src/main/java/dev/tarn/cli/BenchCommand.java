@@ -5,12 +5,15 @@ import dev.tarn.bench.Workload;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.bed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +93,9 @@ final class BenchCommand extends Subcommand {
         try (Testbed bed = new Testbed(Files.createTempDirectory("tarn-bench"), layout)) {
             Runtime.getRuntime().addShutdownHook(new Thread(bed.cluster()::destroy));
             bed.setRoundTrip(roundTripMs);
-            bed.cluster().up();
+            if (!bed.cluster().start(bed.nodes(), Duration.ofMinutes(5)).isEmpty()) {
+                throw new TarnException(ErrorCode.UNAVAILABLE, "The cluster did not start in five minutes");
+            }
             List<String> arguments = new ArrayList<>(List.of("bench", "" + workload, "--clients=" + clients));
             overrides.forEach(override -> arguments.add("--set=" + override));
             if (json()) {

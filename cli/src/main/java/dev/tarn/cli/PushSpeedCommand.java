@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
         name = "push-speed",
         description = "Time pushes beside a bare Kafka producer, a plain write of all copies, and Valkey. Linux only.")
 final class PushSpeedCommand extends Subcommand {
+    private static final int SERVERS_PER_REGION = 3;
+
     @Option(names = "--value-bytes", paramLabel = "N", split = ",", description = "Default: 256,1024,15000.")
     private List<Integer> sizes = List.of(256, 1024, 15_000);
 
@@ -34,8 +36,8 @@ final class PushSpeedCommand extends Subcommand {
             throw wrongUsage("--mib must be from 1 to 32767, and --value-bytes from 16 to " + Limits.VALUE_BYTES);
         }
         Path server = valkey == null ? ValkeyProgram.find() : valkey.toAbsolutePath();
-        PushSpeed speed =
-                new PushSpeed(BenchCommand.throwawayCluster(Layout.onFreePorts(Layout.DEFAULT_SERVERS)), server, this::note);
+        PushSpeed speed = new PushSpeed(
+                BenchCommand.throwawayCluster(Layout.onFreePorts(SERVERS_PER_REGION)), server, this::note);
         long bytes = (long) mebibytes << 20;
         speed.warmUp(bytes);
         List<PushSpeed.Result> results = new ArrayList<>();

@@ -20,6 +20,7 @@ import dev.tarn.records.DatasetCodec;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,8 +55,24 @@ final class Commands {
             case CREATE_DATASET -> prepared(() -> create(command));
             case BEGIN_PUSH -> prepared(() -> beginPush(command));
             case ADD_SCHEMA -> addSchema(command);
+            case DELETE_DATASET -> delete(command);
             default -> append(command);
         };
+    }
+
+    /**
+     * Deletes the stream's topic before it answers, so that a client that hasn't heard yet can save nothing there. If
+     * that fails, the janitor's next sweep does it.
+     */
+    private CompletableFuture<Long> delete(Command command) {
+        Optional<Long> id = States.dataset(log.state(), command.getDataset()).map(Dataset::getId);
+        return append(command)
+                .thenComposeAsync(
+                        offset -> id.filter(log.state().getRetiredIdsList()::contains)
+                                .map(retired -> admin.delete(Topic.stream(retired)))
+                                .orElse(CompletableFuture.completedFuture(null))
+                                .handle((_, _) -> offset),
+                        loop);
     }
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */

@@ -39,6 +39,7 @@ final class Appender implements AutoCloseable {
     private final Supplier<Producer<byte[], byte[]>> producers;
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
+    private final @Nullable Pacer pacer;
     private final Thread thread;
     private volatile boolean closed;
 
@@ -49,6 +50,9 @@ final class Appender implements AutoCloseable {
     Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers) {
         this.lane = lane;
         this.producers = producers;
+        pacer = lane == Lane.BULK && !Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
+                ? new Pacer()
+                : null;
         thread = Threads.daemon("tarn-log-append-" + lane, this::run);
         thread.start();
     }
@@ -96,9 +100,13 @@ final class Appender implements AutoCloseable {
 
     private void send(Queue<Append> line) {
         for (Append append = line.peek(); append != null; append = line.peek()) {
+            if (pacer != null && !pacer.hasRoom() && !append.expired()) {
+                return;
+            }
             Exception refusal = offer(append);
             if (refusal == null) {
                 waitingBytes.addAndGet(-append.bytes());
+                pace(append);
             } else if (refusal instanceof AuthenticationException) {
                 refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
             } else if (refusal instanceof AuthorizationException) {
@@ -109,6 +117,22 @@ final class Appender implements AutoCloseable {
                 return;
             }
             line.remove();
+        }
+    }
+
+    private void pace(Append append) {
+        Pacer pacing = pacer;
+        if (pacing != null) {
+            long sentNanos = System.nanoTime();
+            long bytes = append.bytes();
+            pacing.sent(bytes);
+            append.result.whenComplete((saved, failure) -> {
+                if (failure == null) {
+                    pacing.saved(bytes, System.nanoTime() - sentNanos);
+                } else {
+                    pacing.failed(bytes);
+                }
+            });
         }
     }
 

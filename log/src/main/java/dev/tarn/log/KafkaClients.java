@@ -67,6 +67,7 @@ public final class KafkaClients {
     public Producer<byte[], byte[]> bareProducer() {
         Map<String, Object> settings = producerSettings(Lane.BULK);
         settings.remove(ProducerConfig.MAX_BLOCK_MS_CONFIG);
+        settings.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);
         settings.remove(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }

@@ -26,6 +26,9 @@ public final class Base implements AutoCloseable {
     /** What {@link #scrub} returns once it has checked everything. */
     public static final long SCRUBBED = -1;
 
+    /** Left to the seal, all replicas would flush at once, and stall whatever else syncs to that disk. */
+    private static final long SYNC_EVERY_BYTES = 8 << 20;
+
     private static final String BLOCKS = "blocks";
     private static final String INDEX = "index";
     private static final String INDEX_DRAFT = "index.tmp";
@@ -34,6 +37,7 @@ public final class Base implements AutoCloseable {
     private final FrameFile blocks;
     private volatile @Nullable SealedBase sealed;
     private volatile boolean closed;
+    private long syncedBytes;
 
     private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed) {
         this.directory = directory;
@@ -83,6 +87,10 @@ public final class Base implements AutoCloseable {
         }
         if (next < feed.getTo()) {
             frames.add(frame(next, feed.getTo(), ByteString.EMPTY));
+        }
+        if (blocks.size() - syncedBytes >= SYNC_EVERY_BYTES) {
+            Disk.sync(blocks.path());
+            syncedBytes = blocks.size();
         }
         blocks.append(frames);
         return true;

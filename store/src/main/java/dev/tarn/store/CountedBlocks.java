@@ -4,13 +4,12 @@ import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
-import java.util.Arrays;
 
 /** The blocks of a file that a manifest counts. */
 record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts) {
     @FunctionalInterface
     interface Visitor {
-        /** The block's bytes lie at {@code position} in the file. */
+        /** The bytes, which are the block's frame, lie at {@code position} in the file. */
         void visit(Block block, byte[] bytes, long position);
     }
 
@@ -19,7 +18,7 @@ record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts
             while (reader.hasNext()) {
                 Frame frame = reader.next();
                 if (frame.payloadBytes() > 0 && frame.to() <= endOffset) {
-                    byte[] bytes = Arrays.copyOfRange(frame.bytes(), Frame.HEADER_BYTES, frame.bytes().length);
+                    byte[] bytes = frame.bytes();
                     Block block = parse(bytes, frame.to() - 1);
                     if (attempts.contains(block.attempt())) {
                         visitor.visit(block, bytes, reader.position() - bytes.length);
@@ -32,7 +31,7 @@ record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts
     /** The frame around it was intact, so a bad block was already bad in the log. */
     private static Block parse(byte[] bytes, long offset) {
         try {
-            return Block.parse(bytes);
+            return Block.parse(bytes, Frame.HEADER_BYTES);
         } catch (TarnException e) {
             if (e.code() == ErrorCode.NEWER_FORMAT) {
                 throw e;

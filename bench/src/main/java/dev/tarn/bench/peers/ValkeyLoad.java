@@ -14,7 +14,7 @@ public final class ValkeyLoad {
             target.start(server, Cores.allowed().reversed().subList(0, 1), dir);
             long before = target.serverCpuNanos();
             target.load(corpus);
-            return Math.max(1, target.serverCpuNanos() - before);
+            return target.serverCpuNanos() - before;
         }
     }
 }

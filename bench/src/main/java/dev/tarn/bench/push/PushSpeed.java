@@ -1,6 +1,9 @@
 package dev.tarn.bench.push;
 
+import static com.google.common.io.Files.fileTraverser;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Streams;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.TarnTarget;
@@ -9,8 +12,9 @@ import dev.tarn.bench.peers.ValkeyLoad;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
+import dev.tarn.local.Poll;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.push.PushResult;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +27,9 @@ public final class PushSpeed {
     private static final int REPLICAS = 3 * Layout.REGIONS.size();
     private static final int COPIES = REPLICAS + Layout.REGIONS.size();
     private static final int PARTITIONS = 12;
+    private static final long LARGE_FILE_BYTES = 16 << 20;
+    private static final int WARM_UP_PUSHES = 4;
+    private static final Duration DELETION_TIME = Duration.ofSeconds(30);
 
     private final LocalCluster cluster;
     private final Path valkeyServer;
@@ -41,14 +48,15 @@ public final class PushSpeed {
             double bareProducer,
             double plainWrite,
             long tarnKeysPerCpuSecond,
-            long valkeyKeysPerCpuSecond) {
+            long valkeyKeysPerCpuSecond,
+            long plainWriteKeysPerCpuSecond) {
         public static final String HEADING =
-                "value B       keys push s producer s write s ratio  keys/CPU-s: Tarn     Valkey ratio\n";
+                "value B       keys push s producer s write s ratio  keys/CPU-s: Tarn     Valkey ratio plain write\n";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%7d %,10d %6.2f %10.2f %7.2f %5.2f %,17d %,10d %5.2f",
+                    "%7d %,10d %6.2f %10.2f %7.2f %5.2f %,17d %,10d %5.2f %,11d",
                     valueBytes,
                     keys,
                     push,
@@ -57,11 +65,12 @@ public final class PushSpeed {
                     push / Math.max(bareProducer, plainWrite),
                     tarnKeysPerCpuSecond,
                     valkeyKeysPerCpuSecond,
-                    (double) tarnKeysPerCpuSecond / valkeyKeysPerCpuSecond);
+                    (double) tarnKeysPerCpuSecond / valkeyKeysPerCpuSecond,
+                    plainWriteKeysPerCpuSecond);
         }
     }
 
-    private record Timed(PushResult result, Duration took, long serverCpuNanos) {}
+    private record Timed(Duration took, long cpuNanos) {}
 
     /** The cluster must be up, with at least three servers a region. */
     public PushSpeed(LocalCluster cluster, Path valkeyServer, Consumer<String> progress) {
@@ -73,43 +82,75 @@ public final class PushSpeed {
     /** Lets the nodes compile their code, as they would have in service. */
     public void warmUp(long bytes) {
         progress.accept("Warming up");
-        push(corpus(256, bytes));
+        try (TarnTarget target = newDataset()) {
+            for (int i = 0; i < WARM_UP_PUSHES; i++) {
+                push(target, corpus(256, bytes / WARM_UP_PUSHES));
+            }
+            target.delete();
+        }
     }
 
     public Result measure(int valueBytes, long bytes) throws IOException {
         Corpus corpus = corpus(valueBytes, bytes);
-        Timed push = push(corpus);
-        Floors floors = new Floors(push.result().bytes());
-        Duration produce = floors.produce(cluster.config(), PARTITIONS);
+        Floors floors = new Floors((long) corpus.keys() * (Corpus.key(0).length + valueBytes));
         long valkeyNanos =
                 ValkeyLoad.cpuNanos(valkeyServer, corpus, cluster.file().resolveSibling("logs"));
-        Duration write = floors.write(cluster.file().resolveSibling("copies"), COPIES);
-        Result result = new Result(
-                valueBytes,
-                corpus.keys(),
-                seconds(push.took()),
-                seconds(produce),
-                seconds(write),
-                Math.round(1e9 * REPLICAS * corpus.keys() / push.serverCpuNanos()),
-                Math.round(1e9 * corpus.keys() / valkeyNanos));
-        progress.accept(result.line());
-        return result;
+        awaitQuietDisk();
+        Timed write = write(floors);
+        awaitQuietDisk();
+        try (TarnTarget target = newDataset()) {
+            Timed push = push(target, corpus);
+            Duration produce = floors.produce(cluster.config(), PARTITIONS);
+            target.delete();
+            Result result = new Result(
+                    valueBytes,
+                    corpus.keys(),
+                    seconds(push.took()),
+                    seconds(produce),
+                    seconds(write.took()),
+                    perCpuSecond((long) REPLICAS * corpus.keys(), push.cpuNanos()),
+                    perCpuSecond(corpus.keys(), valkeyNanos),
+                    perCpuSecond((long) COPIES * corpus.keys(), write.cpuNanos()));
+            progress.accept(result.line());
+            return result;
+        }
     }
 
-    private Timed push(Corpus corpus) {
+    private TarnTarget newDataset() {
         List<LocalNode> servers = cluster.nodes(node -> node.role() == Role.SERVER);
-        try (TarnTarget target = new TarnTarget(cluster.config(), Layout.REGIONS.getFirst(), "pushed", 0, servers)) {
-            target.create(PARTITIONS);
-            Stopwatch watch = Stopwatch.createStarted();
-            long cpuBefore = Cpu.nanosOf(servers);
-            TarnTarget.Written written = target.writePush(corpus, 1);
-            progress.accept("The log has " + corpus.keys() + " keys after " + watch);
-            PushResult result = written.commit();
-            Duration took = watch.elapsed();
-            Timed timed = new Timed(result, took, Cpu.nanosOf(servers) - cpuBefore);
-            target.delete();
-            return timed;
-        }
+        TarnTarget target = new TarnTarget(cluster.config(), Layout.REGIONS.getFirst(), "pushed", 0, servers);
+        target.create(PARTITIONS);
+        return target;
+    }
+
+    private Timed push(TarnTarget target, Corpus corpus) {
+        long cpuBefore = target.serverCpuNanos();
+        Stopwatch watch = Stopwatch.createStarted();
+        TarnTarget.Written written = target.writePush(corpus, 1);
+        progress.accept("The log has " + corpus.keys() + " keys after " + watch);
+        written.commit();
+        return new Timed(watch.elapsed(), target.serverCpuNanos() - cpuBefore);
+    }
+
+    private Timed write(Floors floors) throws IOException {
+        long cpuBefore = Cpu.nanosOf(ProcessHandle.current());
+        Duration took = floors.write(cluster.file().resolveSibling("copies"), COPIES);
+        return new Timed(took, Cpu.nanosOf(ProcessHandle.current()) - cpuBefore);
+    }
+
+    private static long perCpuSecond(long keys, long cpuNanos) {
+        return Math.round(1e9 * keys / Math.max(1, cpuNanos));
+    }
+
+    /** Deleting the last step's files would slow the next. */
+    private void awaitQuietDisk() throws IOException {
+        Poll.until(DELETION_TIME, () -> !holdsLargeFiles());
+        new ProcessBuilder("sync").start().onExit().join();
+    }
+
+    private boolean holdsLargeFiles() {
+        File data = cluster.file().resolveSibling("data").toFile();
+        return Streams.stream(fileTraverser().breadthFirst(data)).anyMatch(file -> file.length() > LARGE_FILE_BYTES);
     }
 
     private static Corpus corpus(int valueBytes, long bytes) {

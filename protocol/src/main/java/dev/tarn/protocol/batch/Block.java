@@ -16,44 +16,51 @@ public final class Block {
     static final int HEADER_BYTES = 28;
 
     private final byte[] bytes;
+    private final int blockStart;
 
-    /** Receives where an entry, in {@link EntryLayout#BASE}, lies in the block's bytes. */
+    /** Receives where an entry, in {@link EntryLayout#BASE}, lies in the array that the block was parsed from. */
     @FunctionalInterface
     public interface EntryVisitor {
         void visit(int start, int size);
     }
 
-    private Block(byte[] bytes) {
+    private Block(byte[] bytes, int start) {
         this.bytes = bytes;
+        this.blockStart = start;
     }
 
     /** Checks the header and every entry, and keeps the array. Throws CORRUPT if anything is amiss. */
     public static Block parse(byte[] bytes) {
-        check(bytes.length >= HEADER_BYTES && Crc.matches(bytes, 0, HEADER_BYTES), "has a damaged header");
-        Formats.refuseNewer("A block", LittleEndian.getInt(bytes, FORMAT_AT), FORMAT);
+        return parse(bytes, 0);
+    }
+
+    /** The same for a block that fills the array from {@code start} on. */
+    public static Block parse(byte[] bytes, int start) {
+        check(bytes.length - start >= HEADER_BYTES && Crc.matches(bytes, start, HEADER_BYTES), "has a damaged header");
+        Formats.refuseNewer("A block", LittleEndian.getInt(bytes, start + FORMAT_AT), FORMAT);
         int count = 0;
         long checksum = 0;
-        for (int entry = HEADER_BYTES; entry < bytes.length; count++) {
+        for (int entry = start + HEADER_BYTES; entry < bytes.length; count++) {
             int size = EntryLayout.BASE.verifiedSize(bytes, entry);
             check(size >= 0, "has a damaged entry");
             checksum += BlockTotals.term(bytes, entry, size);
             entry += size;
         }
-        BlockTotals stated = statedTotals(bytes);
+        BlockTotals stated = statedTotals(bytes, start);
         check(stated.keys() == count && stated.checksum() == checksum, "doesn't hold the entries that it states");
-        return new Block(bytes);
+        return new Block(bytes, start);
     }
 
     public long attempt() {
-        return LittleEndian.getLong(bytes, ATTEMPT_AT);
+        return LittleEndian.getLong(bytes, blockStart + ATTEMPT_AT);
     }
 
     public BlockTotals totals() {
-        return statedTotals(bytes);
+        return statedTotals(bytes, blockStart);
     }
 
     public void visit(EntryVisitor visitor) {
-        for (int entry = HEADER_BYTES; entry < bytes.length; ) {
+        for (int entry = blockStart + HEADER_BYTES; entry < bytes.length; ) {
             int size = EntryLayout.BASE.statedSize(bytes, entry, bytes.length - entry);
             visitor.visit(entry, size);
             entry += size;
@@ -69,10 +76,10 @@ public final class Block {
         });
     }
 
-    static BlockTotals statedTotals(byte[] block) {
-        long count = LittleEndian.getInt(block, COUNT_AT);
-        long payload = block.length - HEADER_BYTES - count * EntryLayout.BASE.headerBytes();
-        return new BlockTotals(count, payload, LittleEndian.getLong(block, CHECKSUM_AT));
+    static BlockTotals statedTotals(byte[] block, int start) {
+        long count = LittleEndian.getInt(block, start + COUNT_AT);
+        long payload = block.length - start - HEADER_BYTES - count * EntryLayout.BASE.headerBytes();
+        return new BlockTotals(count, payload, LittleEndian.getLong(block, start + CHECKSUM_AT));
     }
 
     private static void check(boolean holds, String otherwise) {

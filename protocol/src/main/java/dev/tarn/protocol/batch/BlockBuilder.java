@@ -52,7 +52,7 @@ public final class BlockBuilder {
         LittleEndian.putLong(block, Block.CHECKSUM_AT, checksum);
         LittleEndian.putInt(block, Block.COUNT_AT, count);
         Crc.stamp(block, 0, Block.HEADER_BYTES);
-        finished = finished.plus(Block.statedTotals(block));
+        finished = finished.plus(Block.statedTotals(block, 0));
         bytes = new byte[Block.HEADER_BYTES];
         size = Block.HEADER_BYTES;
         count = 0;
