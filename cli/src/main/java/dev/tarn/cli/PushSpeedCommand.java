@@ -37,7 +37,7 @@ final class PushSpeedCommand extends Subcommand {
         }
         Path server = valkey == null ? ValkeyProgram.find() : valkey.toAbsolutePath();
         PushSpeed speed = new PushSpeed(
-                BenchCommand.throwawayCluster(Layout.onFreePorts(SERVERS_PER_REGION)), server, this::note);
+                BenchCommand.throwawayCluster(Layout.onFreePorts(SERVERS_PER_REGION), false), server, this::note);
         long bytes = (long) mebibytes << 20;
         speed.warmUp(bytes);
         List<PushSpeed.Result> results = new ArrayList<>();

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.RecordDataset;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult.Outcome;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
@@ -91,6 +94,27 @@ class IngestIT {
             Watcher watcher = new Watcher(client.records(name));
             runUntil(name, watcher, 1);
             runUntil(name, watcher, messages);
+        }
+    }
+
+    @Test
+    void aWriteOutsideItsWindowIsRefusedAndCountsNowhere() {
+        cluster.tarn("dataset", "create", "ingest-window", "--partitions", "1");
+        byte[] key = {1};
+        long now = System.currentTimeMillis();
+        long hour = Duration.ofHours(1).toMillis();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            RawDataset dataset = client.raw("ingest-window");
+            Session session = new Session();
+            List<Write> writes = List.of(
+                    Write.put(key, new byte[] {1}).within(now - hour, now + hour),
+                    Write.put(key, new byte[] {2}).within(0, now - hour),
+                    Write.delete(key).within(now + hour, now + 2 * hour),
+                    Write.put(new byte[] {2}, key));
+            assertThat(TarnClient.await(dataset.writeAsync(unused -> writes, session))
+                            .outcomes())
+                    .containsExactly(Outcome.SAVED, Outcome.REFUSED, Outcome.REFUSED, Outcome.SAVED);
+            assertThat(dataset.get(key, ReadOptions.in(session)).value()).containsExactly(1);
         }
     }
 

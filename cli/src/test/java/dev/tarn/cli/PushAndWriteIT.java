@@ -1,6 +1,7 @@
 package dev.tarn.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -44,6 +45,10 @@ class PushAndWriteIT {
         assertFails(cluster.run("push", name, a, b), "Duplicate key 2", a + ", line 2", b + ", line 4");
         assertFails(cluster.run("push", name, file("c.jsonl", "{'id':1}\n{'id':2,'n':'x'}")), "line 2", "'n'");
         assertFails(cluster.run("push", name, file("empty.jsonl", "")), "empty", "--confirm");
+        String many = IntStream.range(0, 100)
+                .mapToObj(id -> "{'id':" + id + ",'n':1,'stray':1}")
+                .collect(joining("\n"));
+        assertFails(cluster.run("push", name, file("many.jsonl", many)), "100 keys", "--confirm");
         assertFails(cluster.run("push", name, dir.resolve("nowhere").toString()), "nowhere does not exist");
         assertThat(cluster.run("push", name, a, "--as-of", "yesterday").exitCode())
                 .isEqualTo(2);

@@ -17,6 +17,7 @@ import java.util.Map;
 /** A batch of writes as log records. Making one checks them all. */
 final class EncodedWrites {
     final Dataset dataset;
+    final List<Write> writes;
     final byte[][] records;
     final int[] partitions;
 
@@ -26,6 +27,7 @@ final class EncodedWrites {
     EncodedWrites(Dataset dataset, List<Write> writes) {
         Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
         this.dataset = dataset;
+        this.writes = List.copyOf(writes);
         codec = DatasetCodec.of(dataset);
         records = new byte[writes.size()][];
         partitions = new int[writes.size()];

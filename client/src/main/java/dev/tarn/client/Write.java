@@ -1,6 +1,7 @@
 package dev.tarn.client;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
 
@@ -14,6 +15,10 @@ public final class Write {
         record = change.setFormat(FORMAT).setKey(ByteString.copyFrom(key)).build();
     }
 
+    private Write(StreamRecord record) {
+        this.record = record;
+    }
+
     public static Write put(byte[] key, byte[] value) {
         return new Write(key, StreamRecord.newBuilder().setPut(ByteString.copyFrom(value)));
     }
@@ -25,6 +30,16 @@ public final class Write {
     /** Replaces some fields of a record. */
     public static Write set(byte[] key, FieldUpdates fields) {
         return new Write(key, StreamRecord.newBuilder().setSet(fields));
+    }
+
+    /**
+     * The same write, which is refused unless the log takes it from one time up to another, by its brokers' clocks. So
+     * a writer that takes over from a frozen one can wait until nothing of that one's can count.
+     */
+    public Write within(long fromMs, long untilMs) {
+        return new Write(record.toBuilder()
+                .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs))
+                .build());
     }
 
     StreamRecord record() {

@@ -7,12 +7,15 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,12 +141,30 @@ final class Writer {
                         : cause);
     }
 
+    private CompletableFuture<Long> append(Topic topic, EncodedWrites writes, int index) {
+        StreamRecord record = writes.writes.get(index).record();
+        if (!record.hasWindow()) {
+            return log.append(topic, writes.partitions[index], writes.records[index]);
+        }
+        return log.appendTimed(topic, writes.partitions[index], writes.records[index])
+                .thenApply(saved -> {
+                    if (!AppendWindows.admit(record, saved.appendTimeMs())) {
+                        throw new TarnException(
+                                ErrorCode.UNAVAILABLE,
+                                "The write doesn't count: the log took it at "
+                                        + Instant.ofEpochMilli(saved.appendTimeMs())
+                                        + ", outside its window. It was held up, or this machine's clock is off");
+                    }
+                    return saved.offset();
+                });
+    }
+
     private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session) {
         Topic topic = Topic.stream(writes.dataset.getId());
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
-            failures.add(log.append(topic, partition, writes.records[i]).handle((offset, failure) -> {
+            failures.add(append(topic, writes, i).handle((offset, failure) -> {
                 if (failure != null) {
                     return TarnException.from(failure);
                 }

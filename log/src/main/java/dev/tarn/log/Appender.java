@@ -57,7 +57,7 @@ final class Appender implements AutoCloseable {
         thread.start();
     }
 
-    CompletableFuture<Long> append(String topic, int partition, byte[] value) {
+    CompletableFuture<RecordMetadata> append(String topic, int partition, byte[] value) {
         Append append = new Append(new ProducerRecord<>(topic, partition, null, value));
         if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
@@ -192,7 +192,7 @@ final class Appender implements AutoCloseable {
 
     private final class Append implements Callback {
         final ProducerRecord<byte[], byte[]> record;
-        final CompletableFuture<Long> result = new CompletableFuture<>();
+        final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
         final long arrivalNanos = System.nanoTime();
 
         @Nullable
@@ -220,7 +220,7 @@ final class Appender implements AutoCloseable {
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
             } else if (saved.hasOffset()) {
-                result.complete(saved.offset());
+                result.complete(saved);
             } else {
                 result.completeExceptionally(unknown(new KafkaException("the broker named no offset")));
             }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -36,12 +38,24 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
+        return append(topic, partition, value, RecordMetadata::offset);
+    }
+
+    @Override
+    public CompletableFuture<Saved> appendTimed(Topic topic, int partition, byte[] value) {
+        return append(topic, partition, value, saved -> new Saved(saved.offset(), saved.timestamp()));
+    }
+
+    private <T> CompletableFuture<T> append(
+            Topic topic, int partition, byte[] value, Function<RecordMetadata, T> outcome) {
         try {
             Limits.check("A log record's size in bytes", value.length, Limits.LOG_RECORD_BYTES);
             if (partition < 0) {
                 throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
             }
-            return appender(Lane.of(topic)).append(names.getUnchecked(topic), partition, value);
+            return appender(Lane.of(topic))
+                    .append(names.getUnchecked(topic), partition, value)
+                    .thenApply(outcome);
         } catch (TarnException refused) {
             return CompletableFuture.failedFuture(refused);
         }

@@ -12,6 +12,18 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Long> append(Topic topic, int partition, byte[] value);
 
+    /** As {@link #append}, for a caller that needs the record's append time too. */
+    default CompletableFuture<Saved> appendTimed(Topic topic, int partition, byte[] value) {
+        return append(topic, partition, value).thenCompose(offset -> {
+            Cursor cursor = open(topic, partition, offset, LogRecord.NO_EPOCH);
+            return cursor.next()
+                    .whenComplete((records, failure) -> cursor.close())
+                    .thenApply(records -> new Saved(offset, records.get(0).appendTimeMs()));
+        });
+    }
+
+    record Saved(long offset, long appendTimeMs) {}
+
     /**
      * Starts to read saved records from the caller's region's copy.
      *

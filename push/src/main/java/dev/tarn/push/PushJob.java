@@ -89,6 +89,15 @@ public final class PushJob {
         return seal(results, options).thenCompose(unused -> awaitDone());
     }
 
+    /** Throws if the seal would be refused for its key count. Call it before registering schemas, which is for good. */
+    public void checkKeyCount(Collection<TaskResult> results, Option... options) {
+        if (!List.of(options).contains(Option.CONFIRM)) {
+            States.checkKeyCount(
+                    States.requireDataset(admin.state(), name(), target.datasetId()),
+                    TaskResult.manifest(target.partitions(), results));
+        }
+    }
+
     /** Names the attempts that count, one for each task. If that is refused, the push is aborted. */
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
         SealPush seal = SealPush.newBuilder()

@@ -64,6 +64,7 @@ final class PushWrite implements BatchWrite {
                 .map(message -> ((TaskFactory.Finished) message).result())
                 .toList();
         try {
+            write.push.job.checkKeyCount(results, sealOptions);
             write.schemas.register(write.push.client.admin());
             write.push.succeed(await(write.push.job.commit(results, sealOptions)));
         } catch (DuplicateKeyException e) {

@@ -81,6 +81,7 @@ public final class FilePush {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         List<TaskResult> results = write(input, bytes, codec);
+        job.checkKeyCount(results, options);
         schemas.register(admin);
         sealing = true;
         try {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
 import dev.tarn.input.kafka.MessageDecoder.Change;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -37,9 +38,6 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link TopicFeed} between a user's Kafka cluster and a dataset. */
 public final class Ingest {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
-    /** Far longer than a request that has been sent waits in a working broker. */
-    private static final Duration SETTLE = Duration.ofSeconds(10);
-
     private static final Duration FIRST_CONTACT = Duration.ofSeconds(15);
 
     /**
@@ -167,15 +165,31 @@ public final class Ingest {
         }
 
         @Override
-        public void write(List<Change> changes) {
-            List<Write> writes = changes.stream().map(Change::toWrite).toList();
-            await(client.raw(name()).writeAsync(schemas.guard(writes), null)).requireSaved();
+        public void write(List<Change> changes, long fromMs, long untilMs) {
+            List<Write> writes = changes.stream()
+                    .map(change -> change.toWrite().within(fromMs, untilMs))
+                    .toList();
+            WriteResult result = await(client.raw(name()).writeAsync(schemas.guard(writes), null));
+            TarnException failure = result.failure();
+            if (failure != null
+                    && failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                    && !result.outcomes().contains(WriteResult.Outcome.UNKNOWN)) {
+                // Some were saved and the rest refused, so none is still on its way.
+                throw new TarnException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+            }
+            result.requireSaved();
         }
 
         @Override
-        public void settle(String reason) {
-            LOG.warn("{}. Writing the batch again in {} s", reason, SETTLE.toSeconds());
-            Uninterruptibles.sleepUninterruptibly(SETTLE);
+        public long nowMs() {
+            return System.currentTimeMillis();
+        }
+
+        @Override
+        public void waitUntil(long timeMs, String reason) {
+            long waitMs = Math.max(0, timeMs - nowMs());
+            LOG.warn("{}. Writing the batch again in {} s", reason, Math.round(waitMs / 1000.0));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(waitMs));
         }
 
         private String name() {

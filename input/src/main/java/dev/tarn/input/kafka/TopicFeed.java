@@ -1,12 +1,12 @@
 package dev.tarn.input.kafka;
 
-import com.google.common.primitives.Longs;
 import dev.tarn.input.kafka.MessageDecoder.Change;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -14,8 +14,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -31,12 +35,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A plain replay from the committed offset would write a key's old values again after its newest. So a batch writes
  * only each key's last message, and before it writes anything it commits its start offset with its end as a note.
  * Whoever finds such a note reads at least that far before writing, and thus writes for each key that same message or
- * a later one. The commit also fences a member that has lost its partitions.
+ * a later one.
+ *
+ * <p>The commit fences a member that has lost its partitions, but not its writes that are still on their way, or that
+ * it sends on waking from a freeze. So each write counts only if the log takes it within a window of time, the note
+ * says when that window ends, and the next writer's window starts after it.
  *
  * <p>The consumer must revoke all partitions in every rebalance, as the eager assignors do.
  */
 final class TopicFeed {
-    private static final String WRITING_TO = "tarn-1 writing to ";
+    /** Outlasts the log's own retries. */
+    static final long WINDOW_MS = 20_000;
+
+    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
+    private static final long RETRY_MS = 1_000;
+    private static final String NOTE = "tarn-1 writing to %d until %d";
+    private static final Pattern NOTE_PARTS = Pattern.compile("tarn-1 writing to ([0-9]{1,18}) until ([0-9]{1,18})");
     private static final Duration POLL = Duration.ofMillis(200);
     private static final long REQUEST_BYTES = Limits.REQUEST_BYTES / 4;
     private static final Set<ErrorCode> PASSING =
@@ -48,11 +62,12 @@ final class TopicFeed {
         @Nullable
         Change decode(ConsumerRecord<byte[], byte[]> message);
 
-        /** Throws unless all are saved. */
-        void write(List<Change> changes);
+        /** Throws unless all are saved within the window; with OUTCOME_UNKNOWN if some may yet be. */
+        void write(List<Change> changes, long fromMs, long untilMs);
 
-        /** Waits for writes that are still on their way to land or be dropped. */
-        void settle(String reason);
+        long nowMs();
+
+        void waitUntil(long timeMs, String reason);
     }
 
     private final Consumer<byte[], byte[]> consumer;
@@ -67,6 +82,8 @@ final class TopicFeed {
     private boolean joined;
     private boolean notesRead = true;
     private long writes;
+    /** No earlier write whose outcome is unknown can count from this time on. */
+    private long clearFromMs;
 
     TopicFeed(Consumer<byte[], byte[]> consumer, String topic, Sink sink) {
         this.consumer = consumer;
@@ -121,23 +138,29 @@ final class TopicFeed {
     private void readNotes() {
         consumer.committed(assigned).forEach((source, commit) -> {
             if (commit != null && !commit.metadata().isEmpty()) {
-                mustReach.put(source, notedEnd(source, commit.metadata()));
+                Matcher note = parseNote(source, commit.metadata());
+                mustReach.put(source, Long.parseLong(note.group(1)));
+                keepClearOf(Long.parseLong(note.group(2)));
             }
         });
         if (!mustReach.isEmpty()) {
-            sink.settle("An earlier run stopped in the middle of a batch");
+            sink.waitUntil(clearFromMs, "An earlier run stopped in the middle of a batch");
         }
         notesRead = true;
     }
 
-    private static long notedEnd(TopicPartition source, String note) {
-        Long end = note.startsWith(WRITING_TO) ? Longs.tryParse(note.substring(WRITING_TO.length())) : null;
-        if (end == null) {
+    private void keepClearOf(long untilMs) {
+        clearFromMs = Math.max(clearFromMs, untilMs + BROKER_CLOCK_SLACK_MS);
+    }
+
+    private static Matcher parseNote(TopicPartition source, String note) {
+        Matcher parts = NOTE_PARTS.matcher(note);
+        if (!parts.matches()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The group's offset of " + source + " is from another program or a newer Tarn: '" + note + "'");
         }
-        return end;
+        return parts;
     }
 
     private void save() {
@@ -145,37 +168,44 @@ final class TopicFeed {
             finish();
             return;
         }
-        Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
-        Map<TopicPartition, OffsetAndMetadata> ends = new HashMap<>();
-        starts.forEach((source, start) -> {
-            long end = consumer.position(source);
-            intent.put(source, new OffsetAndMetadata(start, WRITING_TO + end));
-            ends.put(source, new OffsetAndMetadata(end));
-        });
-        // If the group has moved on, the batch stays until the rebalance drops it, or the next step commits it.
-        while (commit(intent)) {
-            saved.clear();
-            if (writeBatch()) {
-                writes += batch.size();
-                saved.putAll(ends);
-                batch.clear();
-                starts.clear();
+        Queue<List<Change>> unsaved = new ArrayDeque<>(requests());
+        do {
+            long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
+            // If the group has moved on, the batch stays until the rebalance drops it, or the next step commits it.
+            if (!commit(intent(untilMs))) {
                 return;
             }
-        }
+            saved.clear();
+            write(unsaved, untilMs);
+        } while (!unsaved.isEmpty());
+        writes += batch.size();
+        starts.keySet().forEach(source -> saved.put(source, new OffsetAndMetadata(consumer.position(source))));
+        batch.clear();
+        starts.clear();
     }
 
-    /** A batch has one write for each key, so it does no harm to write it twice. */
-    private boolean writeBatch() {
+    private Map<TopicPartition, OffsetAndMetadata> intent(long untilMs) {
+        Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
+        starts.forEach((source, start) -> intent.put(
+                source,
+                new OffsetAndMetadata(start, String.format(Locale.ROOT, NOTE, consumer.position(source), untilMs))));
+        return intent;
+    }
+
+    /** Removes the requests that it saves. A batch has one write for each key, so it does no harm to repeat one. */
+    private void write(Queue<List<Change>> requests, long untilMs) {
         try {
-            requests().forEach(sink::write);
-            return true;
+            for (; !requests.isEmpty(); requests.remove()) {
+                sink.write(requests.element(), clearFromMs, untilMs);
+            }
         } catch (TarnException e) {
             if (!PASSING.contains(e.code())) {
                 throw e;
             }
-            sink.settle(e.getMessage());
-            return false;
+            if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                keepClearOf(untilMs);
+            }
+            sink.waitUntil(Math.max(clearFromMs, sink.nowMs() + RETRY_MS), e.getMessage());
         }
     }
 

@@ -23,6 +23,8 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Crashes the feed between any two of its actions. A message's value is its offset. */
 class TopicFeedTest {
@@ -36,23 +38,26 @@ class TopicFeedTest {
     @Test
     void losesNothingAndTakesNoKeyBackward() {
         for (long seed = 0; seed < 500; seed++) {
-            World world = new World(seed, true);
+            World world = new World(seed, true, true);
             world.run();
             assertThat(world.stepsBack).as("seed %d", seed).isZero();
             assertThat(world.dataset).as("seed %d", seed).isEqualTo(world.lastMessages());
         }
     }
 
-    @Test
-    void keysDoGoBackwardWithoutTheNoteInTheCommit() {
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void keysDoGoBackwardWithoutTheNotesOrTheWindows(boolean keepsNotes, boolean keepsWindows) {
         int stepsBack = 0;
         for (long seed = 0; seed < 20; seed++) {
-            World world = new World(seed, false);
+            World world = new World(seed, keepsNotes, keepsWindows);
             world.run();
             stepsBack += world.stepsBack;
         }
         assertThat(stepsBack).isPositive();
     }
+
+    private record Sent(Change change, long fromMs, long untilMs) {}
 
     private static final class Crash extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -64,10 +69,18 @@ class TopicFeedTest {
         final int[] keys;
         final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
         final Map<Byte, Long> dataset = new HashMap<>();
+        /** Writes of frozen processes, and those whose outcome was unknown. They land at any later time. */
+        final List<Sent> stragglers = new ArrayList<>();
+
+        final boolean keepsWindows;
+        final long skewMs;
+        long nowMs = 1_000_000;
         int stepsBack;
 
-        World(long seed, boolean keepsNotes) {
+        World(long seed, boolean keepsNotes, boolean keepsWindows) {
             this.random = new Random(seed);
+            this.skewMs = random.nextInt(30_000) - 15_000;
+            this.keepsWindows = keepsWindows;
             this.keepsNotes = keepsNotes;
             this.keys = random.ints(MESSAGES, 0, KEYS_PER_PARTITION).toArray();
         }
@@ -112,20 +125,44 @@ class TopicFeedTest {
         }
 
         @Override
-        public void write(List<Change> changes) {
+        public void write(List<Change> changes, long fromMs, long untilMs) {
             for (Change change : changes) {
+                nowMs += random.nextInt(random.nextInt(100) == 0 ? 2 * (int) TopicFeed.WINDOW_MS : 10);
+                if (!stragglers.isEmpty() && random.nextInt(10) == 0) {
+                    land(stragglers.remove(random.nextInt(stragglers.size())));
+                }
+                Sent sent = new Sent(change, fromMs, untilMs);
+                stragglers.add(sent);
                 mayCrash();
-                long value = Longs.fromByteArray(change.value());
-                Long before = dataset.put(change.key()[0], value);
-                stepsBack += before != null && before > value ? 1 : 0;
                 if (random.nextInt(40) == 0) {
                     throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "no answer");
+                }
+                if (!land(stragglers.remove(stragglers.size() - 1))) {
+                    throw new TarnException(ErrorCode.UNAVAILABLE, "outside the window");
                 }
             }
         }
 
+        boolean land(Sent sent) {
+            if (keepsWindows && (nowMs < sent.fromMs || nowMs >= sent.untilMs)) {
+                return false;
+            }
+            long value = Longs.fromByteArray(sent.change.value());
+            Long before = dataset.put(sent.change.key()[0], value);
+            stepsBack += before != null && before > value ? 1 : 0;
+            return true;
+        }
+
+        /** Far from the log's clock, which must cost only time. */
         @Override
-        public void settle(String reason) {}
+        public long nowMs() {
+            return nowMs + skewMs;
+        }
+
+        @Override
+        public void waitUntil(long timeMs, String reason) {
+            nowMs += Math.max(0, timeMs - nowMs());
+        }
 
         /** Returns a random number of messages in each poll, and sometimes loses its partitions. */
         final class Member extends MockConsumer<byte[], byte[]> {

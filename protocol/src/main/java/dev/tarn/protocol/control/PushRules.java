@@ -5,6 +5,7 @@ import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
@@ -141,7 +142,7 @@ final class PushRules {
                         .setHeld(seal.getHold()));
     }
 
-    private static void checkKeyCount(Dataset.Builder dataset, long keys) {
+    static void checkKeyCount(DatasetOrBuilder dataset, long keys) {
         if (keys == 0) {
             throw Rejections.conflict("The push is empty. If that is intended, confirm it (--confirm)");
         }

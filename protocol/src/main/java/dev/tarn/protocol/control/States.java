@@ -108,6 +108,11 @@ public final class States {
         return dataset;
     }
 
+    /** Refuses a manifest as the fold would refuse its seal, unless that is confirmed. */
+    public static void checkKeyCount(Dataset dataset, Manifest manifest) {
+        PushRules.checkKeyCount(dataset, keys(manifest));
+    }
+
     public static Version currentVersion(DatasetOrBuilder dataset) {
         return dataset.getVersions(dataset.getVersionsCount() - 1);
     }

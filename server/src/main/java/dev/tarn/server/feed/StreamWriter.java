@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.server.replica.Composed;
 import dev.tarn.store.FeedChunk;
@@ -131,7 +132,7 @@ final class StreamWriter {
             }
             last = logged;
             clockMs = Math.max(clockMs, logged.appendTimeMs());
-            if (!record.hasHeartbeat()) {
+            if (!record.hasHeartbeat() && AppendWindows.admit(record, logged.appendTimeMs())) {
                 addEntry(record, logged);
             }
             return Obstacle.NONE;
