@@ -14,10 +14,16 @@ import java.util.Arrays;
 /** Builds a base's index in one pass over its blocks, and checks them against the manifest. */
 final class BaseIndexer {
     private static final int KEY_AT = EntryLayout.BASE.headerBytes();
+    private static final int BATCH = 64;
 
     private final Path blocksPath;
     private final BlockTotals expected;
     private final BaseSlots slots;
+    private final int[] starts = new int[BATCH];
+    private final int[] sizes = new int[BATCH];
+    private final long[] hashes = new long[BATCH];
+    private final boolean[] homeWasTaken = new boolean[BATCH];
+    private int batched;
     private BlockTotals found = BlockTotals.NONE;
 
     private BaseIndexer(Path blocksPath, BlockTotals expected, BaseSlots slots) {
@@ -55,16 +61,38 @@ final class BaseIndexer {
             return;
         }
         block.visit((start, size) -> {
-            int keyLength = EntryLayout.keyLength(bytes, start);
-            long hash = KeyHash.of(bytes, start + KEY_AT, keyLength);
-            for (long slot = slots.find(hash, slots.home(hash)); slot >= 0; slot = slots.find(hash, slots.next(slot))) {
-                byte[] key = keyAt(BaseSlots.position(slots.place(slot)));
-                if (Arrays.equals(key, 0, key.length, bytes, start + KEY_AT, start + KEY_AT + keyLength)) {
-                    throw BadPushException.duplicate(key);
-                }
+            starts[batched] = start;
+            sizes[batched] = size;
+            hashes[batched] = KeyHash.of(bytes, start + KEY_AT, EntryLayout.keyLength(bytes, start));
+            if (++batched == BATCH) {
+                insertBatch(bytes, position);
             }
-            slots.insert(hash, position + start, size);
         });
+        insertBatch(bytes, position);
+    }
+
+    /** Looks at all home slots first, so that their cache misses overlap. */
+    private void insertBatch(byte[] bytes, long position) {
+        for (int i = 0; i < batched; i++) {
+            homeWasTaken[i] = slots.place(slots.home(hashes[i])) != 0;
+        }
+        for (int i = 0; i < batched; i++) {
+            if (homeWasTaken[i] || slots.place(slots.home(hashes[i])) != 0) {
+                refuseDuplicate(hashes[i], bytes, starts[i]);
+            }
+            slots.insert(hashes[i], position + starts[i], sizes[i]);
+        }
+        batched = 0;
+    }
+
+    private void refuseDuplicate(long hash, byte[] bytes, int start) {
+        int keyEnd = start + KEY_AT + EntryLayout.keyLength(bytes, start);
+        for (long slot = slots.find(hash, slots.home(hash)); slot >= 0; slot = slots.find(hash, slots.next(slot))) {
+            byte[] key = keyAt(BaseSlots.position(slots.place(slot)));
+            if (Arrays.equals(key, 0, key.length, bytes, start + KEY_AT, keyEnd)) {
+                throw BadPushException.duplicate(key);
+            }
+        }
     }
 
     private byte[] keyAt(long position) {
