@@ -52,4 +52,4 @@ partition moves one batch per round trip. Batches now grow on demand to 1 MiB an
 ## Not done
 
 Pushes and the stream still share the brokers' disks and replica fetchers; there are no quotas, and no brokers set aside
-for batch logs. The cost of `fsync` grows with the active partitions per broker, as the 256-partition row shows.
+for batch logs. Pushers pace themselves instead; see [ingestion](ingestion.md). The cost of `fsync` grows with the active partitions per broker, as the 256-partition row shows.

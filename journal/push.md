@@ -57,4 +57,4 @@ key, both in silence. Both are now refused when a schema is inferred.
 | Replay from the committed offset | Writes a key's old values after its newest. The crash test shows it when the note below is removed |
 | Commit before writing | Loses the batch |
 | Source offsets in each write, filtered by the servers | Fences frozen processes too, but adds state to every replica, snapshot and trim |
-| **Write each key's last message only, and note the batch's end in the commit first** | No change to the servers. It leaves the frozen process, which docs/pushing.md describes |
+| **Write each key's last message only, and note the batch's end in the commit first** | No state in the servers. The frozen process is fenced apart; see [ingestion](ingestion.md) |

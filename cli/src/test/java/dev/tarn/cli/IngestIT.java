@@ -99,7 +99,7 @@ class IngestIT {
 
     @Test
     void aWriteOutsideItsWindowIsRefusedAndCountsNowhere() {
-        cluster.tarn("dataset", "create", "ingest-window", "--partitions", "1");
+        cluster.tarn("dataset", "create", "ingest-window", "--bytes", "--partitions", "1");
         byte[] key = {1};
         long now = System.currentTimeMillis();
         long hour = Duration.ofHours(1).toMillis();
