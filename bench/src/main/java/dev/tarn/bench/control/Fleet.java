@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class Fleet implements AutoCloseable {
     private static final int THREADS = 8;
-    private static final int FOLDS_KEPT = 64;
+    private static final int FOLDS_KEPT = 512;
 
     private final ClusterConfig cluster;
     private final NettyTransport sockets;
@@ -35,7 +35,7 @@ final class Fleet implements AutoCloseable {
             .limit(2 * THREADS)
             .toList();
 
-    private final Map<Long, ControlFold.Outcome> folded = CacheBuilder.newBuilder()
+    private final Map<Long, ControlFold.Outcome> folded = CacheBuilder.newBuilder().concurrencyLevel(1)
             .maximumSize(FOLDS_KEPT)
             .<Long, ControlFold.Outcome>build()
             .asMap();

@@ -125,7 +125,7 @@ public final class StateFeed {
         return waiter.result;
     }
 
-    /** Answers once the caller lacks something of note, or its wait is over. Fails with UNAVAILABLE in a crowd. */
+    /** Answers once the caller lacks something of note, or its wait is over. Fails with OVERLOADED in a crowd. */
     public CompletableFuture<Reply> answer(SyncState sync) {
         long arrivedMs = loop.nowMs();
         long from = sync.getNextOffset();
@@ -278,7 +278,7 @@ public final class StateFeed {
     private void takeLink(int bytes) {
         long nowMs = loop.nowMs();
         if (linkBusyUntilMs > nowMs + BURST_MS) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "This node is busy sending the control state to others");
+            throw new TarnException(ErrorCode.OVERLOADED, "This node is busy sending the control state to others");
         }
         linkBusyUntilMs = Math.max(linkBusyUntilMs, nowMs) + bytes / BYTES_PER_MS;
     }

@@ -37,6 +37,7 @@ public final class StateFollower implements AutoCloseable {
     private static final long LONGEST_TIMEOUT_MS = 6_000;
     private static final long STALE_MS = 2_500;
     private static final long RETRY_MS = 200;
+    private static final long BUSY_RETRY_MS = 500;
     private static final long PROBE_MS = 5_000;
     /** While its sources are stale, it keeps asking this many of the first, where freshness is likeliest to return. */
     private static final int PROBED_WHILE_STALE = 4;
@@ -150,6 +151,13 @@ public final class StateFollower implements AutoCloseable {
     }
 
     private void failed(String asked, TarnException failure) {
+        if (failure.code() == ErrorCode.OVERLOADED) {
+            // A crowd that went straight on would swamp one source after another.
+            lastFailure = failure;
+            moveOn(asked);
+            loop.schedule(BUSY_RETRY_MS, this::poll);
+            return;
+        }
         if (failure.code() != ErrorCode.UNAVAILABLE && lastFailure == null && !closed) {
             LOG.warn("Can't follow the control state from {}: {}", asked, failure.getMessage());
         }
