@@ -46,8 +46,8 @@ public final class ServerNode implements AutoCloseable {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
-        RpcServer listener = RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf));
+        RpcServer listener = ShortSlices.forThreadsOf(() -> RpcServer.start(
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf)));
         parts.register(listener::close);
     }
 

@@ -82,8 +82,9 @@ final class Probe {
         return Objects.requireNonNull(index).touch(hash);
     }
 
+    /** Skipped if the stream seems to have the key. */
     void prefetchBaseSlot(Prefetcher prefetcher) {
-        if (base != null) {
+        if (base != null && !Objects.requireNonNull(index).mayHold(hash)) {
             prefetcher.add(base.index(), base.slotPosition(base.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
         }
     }
