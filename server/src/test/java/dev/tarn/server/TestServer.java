@@ -22,6 +22,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.read.ReadService;
@@ -143,9 +144,13 @@ final class TestServer implements Transport {
     }
 
     CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs) {
+        return read(version, key, minPosition, waitMs, null);
+    }
+
+    CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs, @Nullable View view) {
         ByteBuf request = Unpooled.buffer();
         byte[][] keys = {key.getBytes(UTF_8)};
-        RequestCodec.write(new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, null), request);
+        RequestCodec.write(new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view), request);
         CompletableFuture<GetReply> reply = new CompletableFuture<>();
         process().reads().serve(request, new GetService.Exchange() {
             @Override

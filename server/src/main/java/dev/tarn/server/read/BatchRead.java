@@ -43,6 +43,7 @@ final class BatchRead {
     private final Loop loop;
     private final RequestCodec request = new RequestCodec();
     private final LookupBatch lookups = new LookupBatch();
+    private final MathChoice math;
     private final ExcerptReader excerpts;
     /** By partition, the position that would let a refused key be answered. */
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
@@ -59,7 +60,8 @@ final class BatchRead {
     private @Nullable DatasetView dataset;
     private @Nullable ViewRead view;
 
-    BatchRead(Catalog catalog, Loop loop, ExcerptTable excerptTable) {
+    BatchRead(Catalog catalog, Loop loop, ExcerptTable excerptTable, MathChoice math) {
+        this.math = math;
         this.catalog = catalog;
         this.loop = loop;
         excerpts = new ExcerptReader(lookups, excerptTable);
@@ -149,7 +151,7 @@ final class BatchRead {
         if (wanted == null) {
             lookups.touch();
         } else {
-            view = new ViewRead(source(), wanted, excerpts, located);
+            view = new ViewRead(source(), wanted, math, excerpts, located);
         }
         ByteBuf out = exchange.allocate(expectedBytes());
         try {

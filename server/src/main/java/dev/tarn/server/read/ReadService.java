@@ -51,10 +51,11 @@ public final class ReadService implements GetService {
         this.mayBlock = mayBlock;
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
+        MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
         reads = new FastThreadLocal<>() {
             @Override
             protected BatchRead initialValue() {
-                return new BatchRead(catalog, loop, excerptTable);
+                return new BatchRead(catalog, loop, excerptTable, math);
             }
         };
     }

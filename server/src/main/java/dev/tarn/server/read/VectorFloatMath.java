@@ -11,15 +11,9 @@ import jdk.incubator.vector.VectorSpecies;
 /** The sums on the processor's vector unit, for buffers on the heap. Loads only if the JVM has the Vector API's module. */
 final class VectorFloatMath extends FloatMath {
     private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
-    private static final int MIN_VECTOR_BITS = 256;
     /** As many floats as there are doubles. */
     private static final VectorSpecies<Byte> FLOAT_BYTES =
             VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(DOUBLES.vectorBitSize(), 128) / 2));
-
-    /** Where the processor lacks an operation, the JDK imitates it, far more slowly than scalar code runs. */
-    static FloatMath ifFaster() {
-        return DOUBLES.vectorBitSize() >= MIN_VECTOR_BITS ? new VectorFloatMath() : new FloatMath();
-    }
 
     @Override
     public double dot(ByteBuffer floats, int start, int count, double[] query, int from) {

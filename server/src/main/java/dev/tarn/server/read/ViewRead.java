@@ -2,7 +2,6 @@ package dev.tarn.server.read;
 
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.get.View;
-import dev.tarn.records.FloatMath;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
@@ -12,16 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One request's projection or scores. A large record that has been seen before is read only in part. */
 final class ViewRead {
-    private static final FloatMath MATH =
-            ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-                    ? VectorFloatMath.ifFaster()
-                    : new FloatMath();
-
     private final ViewFunction function;
     private final ExcerptReader excerpts;
 
-    ViewRead(DatasetView dataset, View view, ExcerptReader excerpts, int keys) {
-        function = dataset.codec().view(view, MATH);
+    ViewRead(DatasetView dataset, View view, MathChoice math, ExcerptReader excerpts, int keys) {
+        function = view instanceof View.Score
+                ? dataset.codec().view(view, math.get())
+                : dataset.codec().view(view);
         this.excerpts = excerpts;
         String fields = switch (view) {
             case View.Score score -> score.field();
