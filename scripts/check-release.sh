@@ -26,4 +26,5 @@ for group in "$HOME"/.m2/repository/* "$HOME"/.m2/repository/dev/*; do
 done
 mvn --quiet --batch-mode "-Dmaven.repo.local=$work/repository" "-Dtarn.repository=file:$work/dist/maven" \
   --file tarn-*/examples/pom.xml package
+ls tarn-*/examples/target/classes/{Members,SparkPush}.class
 echo "The release works."
