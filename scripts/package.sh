@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Makes a release in dist/: the archive, and a Maven repository with the client and the Spark source.
-# Needs JAVA_HOME set to a JDK 25. Nothing of Tarn's goes into the local Maven repository.
+# Needs JAVA_HOME set to a JDK 25. No jar is installed in the local Maven repository.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
