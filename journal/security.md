@@ -36,4 +36,6 @@ punishes one honest large request among many small stalled ones. So the connecti
 ## What failed
 
 I expected a removed user's open producer to get `FORBIDDEN`. It gets `OUTCOME_UNKNOWN` after 15 s: its record is queued
-on cached metadata, and Kafka's client then only retries the refused metadata request. A new producer is refused at once.
+on cached metadata, and Kafka's client then only retries the refused metadata request. A new producer got `UNAVAILABLE`: it
+waited for a producer id, and a denied topic showed only as the cause of a timeout. So any certificate from the authority
+may have an id, and the appender looks at the cause.

@@ -5,7 +5,6 @@ import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Endpoint;
@@ -34,9 +33,9 @@ public final class LogAuthorizer implements Authorizer {
 
     @Override
     public List<AuthorizationResult> authorize(AuthorizableRequestContext request, List<Action> actions) {
-        Optional<Caller> caller = rights.caller(request);
+        Caller caller = rights.caller(request).orElse(null);
         return actions.stream()
-                .map(action -> caller.isPresent() && rights.allow(caller.get(), request, action)
+                .map(action -> rights.allow(caller, request, action)
                         ? AuthorizationResult.ALLOWED
                         : AuthorizationResult.DENIED)
                 .toList();

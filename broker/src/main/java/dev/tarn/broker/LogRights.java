@@ -18,6 +18,7 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.server.authorizer.Action;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a caller may do in Kafka. A user may list topics, and read or append to those of its datasets. All else, the
@@ -30,13 +31,15 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
         return keyring.keys().access().withSubject(request.principal().getName());
     }
 
-    boolean allow(Caller caller, AuthorizableRequestContext request, Action action) {
-        if (caller.isNode()) {
+    /** The caller is null if its certificate has been withdrawn. */
+    boolean allow(@Nullable Caller caller, AuthorizableRequestContext request, Action action) {
+        // It only hands out a producer id. A producer without one never gets as far as learning that it is refused.
+        if (action.operation() == AclOperation.IDEMPOTENT_WRITE || (caller != null && caller.isNode())) {
             return true;
         }
         ResourcePattern resource = action.resourcePattern();
-        if (resource.resourceType() != ResourceType.TOPIC) {
-            return action.operation() == AclOperation.IDEMPOTENT_WRITE;
+        if (caller == null || resource.resourceType() != ResourceType.TOPIC) {
+            return false;
         }
         return switch (action.operation()) {
             case DESCRIBE -> true;

@@ -111,6 +111,9 @@ final class Appender implements AutoCloseable {
                 refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
             } else if (refusal instanceof AuthorizationException) {
                 refuse(append, notSent(ErrorCode.FORBIDDEN, refusal));
+            } else if (refusal.getCause() instanceof AuthorizationException hidden) {
+                // A producer that may not block reports a topic that it may not see as a timeout.
+                refuse(append, notSent(ErrorCode.FORBIDDEN, hidden));
             } else if (!(refusal instanceof RetriableException) || append.expired()) {
                 refuse(append, notSent(ErrorCode.UNAVAILABLE, refusal));
             } else {
