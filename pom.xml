@@ -268,7 +268,8 @@
     <profile>
       <id>lint</id>
       <properties>
-        <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.tarn -XepOpt:NullAway:UnannotatedSubPackages=dev.tarn.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</errorprone>
+        <!-- Findings are warnings, so that later modules are still checked and tested. Any of them fails ./tarn test. -->
+        <errorprone>-Xplugin:ErrorProne -XepAllErrorsAsWarnings -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=dev.tarn -XepOpt:NullAway:UnannotatedSubPackages=dev.tarn.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF</errorprone>
       </properties>
       <build>
         <plugins>
@@ -295,7 +296,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone} -Xep:NullAway:ERROR</arg>
+                    <arg>${errorprone} -Xep:NullAway:WARN</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -41,9 +41,9 @@ test_everything() {
   "${maven[@]}" --quiet spotless:check || status=1
   # Error Prone sees only what is compiled again.
   rm -rf ./*/target/classes ./*/target/test-classes
-  "${maven[@]}" -Plint verify | tee $LOG || status=1
-  # A warning fails the run here rather than in the compiler, so that the tests still run.
-  if grep '^\[WARNING\] .*\.java:' $LOG; then status=1; fi
+  "${maven[@]}" -Plint -Dmaven.test.failure.ignore verify | tee $LOG || status=1
+  # Warnings, failed tests and crashed test JVMs fail the run here, as Maven would skip the modules that come after.
+  if grep -E '^\[(WARNING\] .*\.java:|ERROR\])' $LOG; then status=1; fi
 }
 
 test_classes() {
@@ -69,7 +69,7 @@ if (($# == 0)); then test_everything; else test_classes "$@"; fi
 failed=$(count '(failure|error)')
 skipped=$(count skipped)
 passed=$(($(count testcase) - failed - skipped))
-((passed > 0)) || status=1
+((passed > 0 && failed == 0)) || status=1
 ((status == 0 || failed > 0)) || echo "No test failed, but a linter or the build did, or no test ran: see above."
 if $json; then
   ok=false
