@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointIT {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -56,6 +58,25 @@ class CheckpointIT {
         expected.clear();
         await().atMost(PATIENCE).until(() -> awaitExpected("expires") >= 3);
         cluster.tarn("dataset", "delete", "expires");
+    }
+
+    @Test
+    void fieldsSetOnAKeyThatStaysAbsentOutliveCheckpoints(@TempDir Path dir) {
+        String needsX = SCHEMA.replaceFirst(", \"default\": 0", "");
+        cluster.tarn("dataset", "create", "waits", "--key=id", "--partitions=1", "--checkpoint=2s", "--schema", needsX);
+        post("waits/write", Map.of("writes", List.of(Map.of("key", 1, "set", Map.of("y", 7)))));
+        int before = awaitExpected("waits");
+        await().atMost(PATIENCE).until(() -> awaitExpected("waits") >= before + 4);
+        Path exported = dir.resolve("waits.jsonl");
+        await().atMost(PATIENCE)
+                .until(() -> cluster.run("export", "waits", exported.toString()).exitCode() == 0);
+        assertThat(exported).isEmptyFile();
+
+        post("waits/write", Map.of("writes", List.of(Map.of("key", 1, "set", Map.of("x", 5)))));
+        expected.put(1, Map.of("x", 5, "y", 7));
+        int after = awaitExpected("waits");
+        await().atMost(PATIENCE).until(() -> awaitExpected("waits") >= after + 2);
+        cluster.tarn("dataset", "delete", "waits");
     }
 
     private void create(String name, String... options) {

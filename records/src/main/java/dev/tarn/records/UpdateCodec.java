@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Partial updates: new values for some top-level fields of a record. */
 public final class UpdateCodec {
+    /** Stands in place of the schema id at the start of an unfinished row. */
+    public static final byte UNFINISHED = 0;
+
     private record Source(Schema type, Cursor bytes, int start) {}
 
     private final Schemas schemas;
@@ -68,6 +71,14 @@ public final class UpdateCodec {
         updates.getFieldsMap()
                 .forEach((name, bytes) -> Validator.checkToEnd(
                         schemas.field(updates.getSchemaId(), name).schema(), new Cursor(bytes.asReadOnlyByteBuffer())));
+    }
+
+    /**
+     * Whether a base's value is no row, but the fields that a checkpoint found set on a key that still lacks a required
+     * one. Such a key reads as absent.
+     */
+    public boolean isUnfinished(byte[] value, int start, int length) {
+        return length > 0 && value[start] == UNFINISHED && !schemas.isBytes();
     }
 
     /**

@@ -107,7 +107,7 @@ final class Checkpointer {
         }
         // Leaves room for a later push of older data, and takes no write that has yet to expire.
         DatasetSpec spec = dataset.getSpec();
-        long asOfMs = Math.max(0, replica.stream().state().clockMs() - intervalMs(spec) / 2)
+        long asOfMs = Math.max(0, replica.stream().state().clock().latestMs() - intervalMs(spec) / 2)
                 - Math.max(spec.getRewindMs(), spec.getTtlMs());
         if (asOfMs > States.currentVersion(dataset).getAsOfMs()) {
             busy.add(dataset.getId());

@@ -175,10 +175,8 @@ final class RandomSchedule {
         faults.logOutage(who, machine -> machine.name().startsWith(who), traffic, someTime());
     }
 
-    /** A time to live is promised only if it is longer than any two brokers' clocks are apart. */
     private void skewLogClock() {
-        long widestMs = world.shape.ttlMs() == 0 ? 30_000 : world.shape.ttlMs() / 2;
-        faults.skewLogClock(random.nextLong(-widestMs, widestMs), someTime());
+        faults.skewLogClock(random.nextLong(-30_000, 30_000), someTime());
     }
 
     private void troubleEveryone() {

@@ -44,6 +44,10 @@ record Shape(
         return new Shape(servers, controllers, partitions, sizes, true, ttlMs, checkpointMs);
     }
 
+    Shape withTtl(long ttlMs) {
+        return new Shape(servers, controllers, partitions, sizes, partialUpdates, ttlMs, checkpointMs);
+    }
+
     Shape withSpares() {
         return new Shape(4, 2, partitions, sizes, partialUpdates, ttlMs, checkpointMs);
     }

@@ -37,8 +37,7 @@ final class Truth {
     private final Set<ByteString> malformed = new HashSet<>();
     private ClusterState state = ControlFold.EMPTY;
 
-    /** {@code clockMs} is the highest append time so far. */
-    private record Saved(long atMs, long appendTimeMs, long clockMs, long key, StreamRecord record) {}
+    private record Saved(long atMs, long appendTimeMs, long key, StreamRecord record) {}
 
     Truth(Scheduler scheduler, Shape shape, History history) {
         this.scheduler = scheduler;
@@ -82,8 +81,6 @@ final class Truth {
         StreamRecord record = malformed.contains(ByteString.copyFrom(value))
                 ? StreamRecord.getDefaultInstance()
                 : StreamRecord.parseFrom(value);
-        long clockMs =
-                Math.max(appendTimeMs, stream.isEmpty() ? 0 : stream.getLast().clockMs());
         long key = record.getKey().isEmpty()
                 ? NO_KEY
                 : Long.parseLong(record.getKey().toStringUtf8());
@@ -91,7 +88,7 @@ final class Truth {
             scheduler.note(() -> "log: offset " + stream.size() + " of partition " + partition(key) + " is "
                     + record.getChangeCase() + " " + Rows.after(Answer.all(key, Answer.EMPTY), record));
         }
-        stream.add(new Saved(scheduler.nowMs(), appendTimeMs, clockMs, key, record));
+        stream.add(new Saved(scheduler.nowMs(), appendTimeMs, key, record));
     }
 
     private void fold(ControlRecord record) {
@@ -159,10 +156,10 @@ final class Truth {
                 return NOWHERE;
             }
             Saved next = stream.get(position);
-            row = next.clockMs() >= expiresAtMs ? absent : row;
+            row = next.appendTimeMs() >= expiresAtMs ? absent : row;
             if (next.key() == key) {
                 expiresAtMs = shape.ttlMs() == 0 ? Long.MAX_VALUE : next.appendTimeMs() + shape.ttlMs();
-                row = next.clockMs() >= expiresAtMs ? absent : Rows.after(row, next.record());
+                row = Rows.after(row, next.record());
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.tarn.store;
 
+import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableList;
 import dev.tarn.protocol.batch.Block.EntryVisitor;
 import dev.tarn.protocol.batch.LittleEndian;
 import java.util.ArrayList;
@@ -7,7 +9,8 @@ import java.util.List;
 
 /**
  * The entries for the log offsets {@code [from, to)}, in offset order. The same bytes go over the wire and onto disk:
- * a {@link Frame} whose payload is {@code epoch:4 clockMs:8 trim:8 completeAt:8}, then the entries.
+ * a {@link Frame} whose payload is {@code epoch:4 latestMs:6 peakCount:2 trim:8 completeAt:8}, then the entries, then
+ * {@code end:8 ms:8} for each peak of the {@link LogClock}.
  */
 public final class FeedChunk {
     private static final int EPOCH_AT = Frame.HEADER_BYTES;
@@ -15,6 +18,8 @@ public final class FeedChunk {
     private static final int TRIM_AT = CLOCK_AT + Long.BYTES;
     private static final int COMPLETE_AT = TRIM_AT + Long.BYTES;
     static final int HEADER_BYTES = COMPLETE_AT + Long.BYTES;
+    private static final int PEAK_BYTES = 2 * Long.BYTES;
+    private static final int MAX_PEAKS = (1 << (Long.SIZE - LogClock.TIME_BITS)) - 1;
 
     private final Frame frame;
 
@@ -28,10 +33,12 @@ public final class FeedChunk {
         Frame frame = new Frame(bytes);
         check(frame.intact() && bytes.length >= HEADER_BYTES, "is damaged");
         check(0 <= frame.from() && frame.from() < frame.to(), "covers no offsets");
+        int entriesEnd = entriesEnd(bytes);
+        check(entriesEnd >= HEADER_BYTES, "has a damaged clock");
         long next = frame.from();
-        for (int entry = HEADER_BYTES; entry < bytes.length; ) {
+        for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
             int size = StreamLayout.ENTRY.verifiedSize(bytes, entry);
-            check(size >= 0, "has a damaged entry");
+            check(size >= 0 && size <= entriesEnd - entry, "has a damaged entry");
             byte kind = StreamLayout.kind(bytes, entry);
             check(kind >= StreamLayout.PUT && kind <= StreamLayout.COMPOSED, "has an entry of an unknown kind");
             long offset = StreamLayout.offset(bytes, entry);
@@ -42,10 +49,15 @@ public final class FeedChunk {
         return new FeedChunk(frame);
     }
 
-    /** Fills in the header, for which the array has left room. */
+    static int peakBytes(LogClock clock) {
+        Preconditions.checkState(clock.peaks().size() <= MAX_PEAKS, "A broker's clock keeps running backward");
+        return clock.peaks().size() * PEAK_BYTES;
+    }
+
+    /** Fills in the header and the peaks, for which the array has left room. */
     static FeedChunk stamp(byte[] bytes, long from, StreamState end) {
         LittleEndian.putInt(bytes, EPOCH_AT, end.epoch());
-        LittleEndian.putLong(bytes, CLOCK_AT, end.clockMs());
+        putClock(bytes, end.clock());
         LittleEndian.putLong(bytes, TRIM_AT, end.trim());
         LittleEndian.putLong(bytes, COMPLETE_AT, end.completeAt());
         return new FeedChunk(Frame.stamp(bytes, from, end.position()));
@@ -64,13 +76,13 @@ public final class FeedChunk {
         return frame.to();
     }
 
-    /** What the chunk says of the stream at {@link #to}. A store keeps the highest clock and marks that it has seen. */
+    /** What the chunk says of the stream at {@link #to}. A store keeps the highest marks that it has seen. */
     public StreamState end() {
         byte[] bytes = bytes();
         return new StreamState(
                 to(),
                 LittleEndian.getInt(bytes, EPOCH_AT),
-                LittleEndian.getLong(bytes, CLOCK_AT),
+                clock(bytes),
                 LittleEndian.getLong(bytes, TRIM_AT),
                 LittleEndian.getLong(bytes, COMPLETE_AT));
     }
@@ -87,11 +99,34 @@ public final class FeedChunk {
 
     void visit(EntryVisitor visitor) {
         byte[] bytes = bytes();
-        for (int entry = HEADER_BYTES; entry < bytes.length; ) {
-            int size = StreamLayout.ENTRY.statedSize(bytes, entry, bytes.length - entry);
+        int entriesEnd = entriesEnd(bytes);
+        for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
+            int size = StreamLayout.ENTRY.statedSize(bytes, entry, entriesEnd - entry);
             visitor.visit(entry, size);
             entry += size;
         }
+    }
+
+    private static void putClock(byte[] bytes, LogClock clock) {
+        LittleEndian.putLong(bytes, CLOCK_AT, (long) clock.peaks().size() << LogClock.TIME_BITS | clock.latestMs());
+        int at = entriesEnd(bytes);
+        for (LogClock.Peak peak : clock.peaks()) {
+            LittleEndian.putLong(bytes, at, peak.end());
+            LittleEndian.putLong(bytes, at + Long.BYTES, peak.ms());
+            at += PEAK_BYTES;
+        }
+    }
+
+    private static LogClock clock(byte[] bytes) {
+        ImmutableList.Builder<LogClock.Peak> peaks = ImmutableList.builder();
+        for (int at = entriesEnd(bytes); at < bytes.length; at += PEAK_BYTES) {
+            peaks.add(new LogClock.Peak(LittleEndian.getLong(bytes, at), LittleEndian.getLong(bytes, at + Long.BYTES)));
+        }
+        return new LogClock(LittleEndian.getLong(bytes, CLOCK_AT) & LogClock.MAX_MS, peaks.build());
+    }
+
+    private static int entriesEnd(byte[] bytes) {
+        return bytes.length - (int) (LittleEndian.getLong(bytes, CLOCK_AT) >>> LogClock.TIME_BITS) * PEAK_BYTES;
     }
 
     private static void check(boolean holds, String otherwise) {

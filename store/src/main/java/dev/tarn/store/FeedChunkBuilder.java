@@ -31,16 +31,15 @@ public final class FeedChunkBuilder {
      * Ends a chunk made from the log.
      *
      * @param epoch the log epoch of the last record below {@code to}
-     * @param clockMs the highest append time so far
      */
-    public FeedChunk finish(long to, int epoch, long clockMs) {
-        return finish(new StreamState(to, epoch, clockMs, 0, 0));
+    public FeedChunk finish(long to, int epoch, LogClock clock) {
+        return finish(new StreamState(to, epoch, clock, 0, 0));
     }
 
     FeedChunk finish(StreamState end) {
         long to = end.position();
         Preconditions.checkArgument(to > from && to >= nextOffset, "A chunk from %s can't end at %s", from, to);
-        return FeedChunk.stamp(Arrays.copyOf(bytes, size), from, end);
+        return FeedChunk.stamp(Arrays.copyOf(bytes, size + FeedChunk.peakBytes(end.clock())), from, end);
     }
 
     /** Adds an encoded entry, with the checksum that it has had since the leader made it. */

@@ -67,7 +67,7 @@ final class SegmentMerger {
     }
 
     private void flush() {
-        StreamState marks = new StreamState(end.position(), end.epoch(), 0, trim, completeAt);
+        StreamState marks = new StreamState(end.position(), end.epoch(), end.clock(), trim, completeAt);
         target.append(List.of(chunk.finish(end.then(marks)).frame()));
         chunk = new FeedChunkBuilder(end.position());
     }

@@ -5,14 +5,14 @@ package dev.tarn.store;
  *
  * @param position the first log offset that is not applied
  * @param epoch the log epoch of the record before the position, or {@link #NO_EPOCH} at the start and after a jump
- * @param clockMs the highest append time so far
+ * @param clock by which writes expire
  * @param trim entries below this offset may be gone
  * @param completeAt the position by which the successors of all entries that compaction dropped have arrived
  */
-public record StreamState(long position, int epoch, long clockMs, long trim, long completeAt) {
+public record StreamState(long position, int epoch, LogClock clock, long trim, long completeAt) {
     public static final int NO_EPOCH = -1;
 
-    static final StreamState START = new StreamState(0, NO_EPOCH, 0, 0, 0);
+    static final StreamState START = new StreamState(0, NO_EPOCH, LogClock.at(0), 0, 0);
 
     /** Whether the store holds each key's last write below its position. If not, it must not answer. */
     public boolean complete() {
@@ -24,7 +24,7 @@ public record StreamState(long position, int epoch, long clockMs, long trim, lon
         return new StreamState(
                 next.position,
                 next.epoch,
-                Math.max(clockMs, next.clockMs),
+                next.clock,
                 Math.max(trim, next.trim),
                 Math.max(completeAt, next.completeAt));
     }
@@ -33,7 +33,7 @@ public record StreamState(long position, int epoch, long clockMs, long trim, lon
     StreamState trimmedTo(long mark) {
         long raised = Math.max(trim, mark);
         return raised > position
-                ? new StreamState(raised, NO_EPOCH, clockMs, raised, completeAt)
-                : new StreamState(position, epoch, clockMs, raised, completeAt);
+                ? new StreamState(raised, NO_EPOCH, clock, raised, completeAt)
+                : new StreamState(position, epoch, clock, raised, completeAt);
     }
 }

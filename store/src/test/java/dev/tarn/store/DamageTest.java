@@ -127,8 +127,10 @@ class DamageTest {
 
     @Test
     void aDamagedChunkIsRefused() {
-        byte[] chunk =
-                new FeedChunkBuilder(3).add(put(0, 4, "value")).finish(6, 1, 1).bytes();
+        byte[] chunk = new FeedChunkBuilder(3)
+                .add(put(0, 4, "value"))
+                .finish(6, 1, LogClock.at(1))
+                .bytes();
         for (int at = 0; at < chunk.length; at++) {
             byte[] flipped = chunk.clone();
             flipped[at] ^= 4;

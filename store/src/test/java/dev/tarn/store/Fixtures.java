@@ -46,7 +46,8 @@ final class Fixtures {
     /** Applies one put, at the store's position. */
     static void applyPut(StreamStore store, int key, String value) {
         long offset = store.state().position();
-        store.apply(new FeedChunkBuilder(offset).add(put(key, offset, value)).finish(offset + 1, 1, offset));
+        store.apply(
+                new FeedChunkBuilder(offset).add(put(key, offset, value)).finish(offset + 1, 1, LogClock.at(offset)));
     }
 
     /** A block of the keys {@code [first, end)}. */

@@ -105,7 +105,7 @@ class ReplicaChainTest {
         if (to > from) {
             FeedChunkBuilder builder = new FeedChunkBuilder(from);
             log.subList(from, to).stream().filter(entry -> entry != null).forEach(builder::add);
-            assertThat(store.apply(builder.finish(to, epochBefore(to), to * 10L)))
+            assertThat(store.apply(builder.finish(to, epochBefore(to), LogClock.at(to * 10L))))
                     .isTrue();
         }
     }
@@ -154,7 +154,7 @@ class ReplicaChainTest {
         assertThat(state.trim()).isLessThanOrEqualTo(Math.min(trim, state.position()));
         if (state.position() > state.trim()) {
             assertThat(state.epoch()).isEqualTo(epochBefore(state.position()));
-            assertThat(state.clockMs()).isEqualTo(state.position() * 10);
+            assertThat(state.clock().latestMs()).isEqualTo(state.position() * 10);
         }
         if (state.complete()) {
             long cut = random.nextLong(state.trim(), state.position() + 1);

@@ -129,6 +129,6 @@ final class StoreBenchmark {
         for (int key : keys.toArray()) {
             builder.add(new StreamEntry(key(key), offset++, Kind.PUT, value));
         }
-        return builder.finish(offset, 1, offset);
+        return builder.finish(offset, 1, LogClock.at(offset));
     }
 }

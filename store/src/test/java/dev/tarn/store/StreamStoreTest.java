@@ -42,8 +42,8 @@ class StreamStoreTest {
                     .add(put(0, 1, "old"))
                     .add(put(1, 5, "new"))
                     .add(new StreamEntry(key(2), 6, Kind.DELETE, new byte[0]))
-                    .finish(9, 3, 1000));
-            assertThat(stream.state()).isEqualTo(new StreamState(9, 3, 1000, 0, 0));
+                    .finish(9, 3, LogClock.at(1000)));
+            assertThat(stream.state()).isEqualTo(new StreamState(9, 3, LogClock.at(1000), 0, 0));
             assertThat(read(stream, base, 5, 5)).containsExactly("base-0", "new", ABSENT, "base-3", ABSENT);
             assertThat(read(stream, null, 0, 4)).containsExactly("old", "new", ABSENT, ABSENT);
             assertThat(stream.get(key(2)).offset()).isEqualTo(6);
@@ -58,9 +58,9 @@ class StreamStoreTest {
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, "first");
             assertThat(store.apply(
-                            new FeedChunkBuilder(0).add(put(0, 1, "overlap")).finish(2, 1, 1)))
+                            new FeedChunkBuilder(0).add(put(0, 1, "overlap")).finish(2, 1, LogClock.at(1))))
                     .isFalse();
-            assertThat(store.apply(new FeedChunkBuilder(2).add(put(0, 2, "gap")).finish(3, 1, 1)))
+            assertThat(store.apply(new FeedChunkBuilder(2).add(put(0, 2, "gap")).finish(3, 1, LogClock.at(1))))
                     .isFalse();
             assertThat(read(store, null, 0, 1)).containsExactly("first");
         }
@@ -90,7 +90,7 @@ class StreamStoreTest {
                     builder.add(put(random.nextInt(5000), from + i, "v".repeat(200)));
                 }
                 written += builder.size();
-                store.apply(builder.finish(from + 20, 1, from));
+                store.apply(builder.finish(from + 20, 1, LogClock.at(from)));
                 assertThat(store.diskBytes()).isLessThan(store.liveBytes() * 5 / 2);
                 compactFully(store);
             }
@@ -112,7 +112,7 @@ class StreamStoreTest {
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, "kept");
             for (long from = 1; from < 5000; from++) {
-                store.apply(new FeedChunkBuilder(from).finish(from + 1, 1, from));
+                store.apply(new FeedChunkBuilder(from).finish(from + 1, 1, LogClock.at(from)));
                 compactFully(store);
             }
             assertThat(store.diskBytes()).isLessThan(3 * 4096);

@@ -127,7 +127,8 @@ public final class VersionScan {
             if (attempts.contains(block.attempt())) {
                 totals.accumulateAndGet(block.totals(), BlockTotals::plus);
                 block.forEach((key, value) -> {
-                    if (!except.contains(ByteString.copyFrom(key))) {
+                    if (!except.contains(ByteString.copyFrom(key))
+                            && !codec.updates().isUnfinished(value, 0, value.length)) {
                         output.accept(codec, key, value);
                     }
                 });

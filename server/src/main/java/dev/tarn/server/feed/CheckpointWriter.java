@@ -165,11 +165,12 @@ final class CheckpointWriter {
     }
 
     private void addStreamed(byte[] key, DatasetCodec codec, List<byte[]> blocks) {
+        StreamState before = soundState();
         StreamEntry entry = replica.stream().get(key);
         if (entry == null) {
             throw changed();
         }
-        byte[] value = reader.value(entry, soundState(), codec);
+        byte[] value = reader.baseValue(entry, before, codec);
         if (value == null) {
             return;
         }

@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.Base;
@@ -24,6 +25,7 @@ final class Digester {
     private final HostedReplica replica;
     private final Resources resources;
     private final Digest request;
+    private final UpdateCodec updates;
     private long keys;
     private long sum;
 
@@ -31,6 +33,7 @@ final class Digester {
         this.replica = replica;
         this.request = request;
         resources = replica.host().resources();
+        updates = DatasetCodec.of(replica.dataset()).updates();
     }
 
     CompletableFuture<DigestResult> run() {
@@ -87,7 +90,7 @@ final class Digester {
     }
 
     private void count(byte[] key, byte @Nullable [] value, int sign) {
-        if (value != null) {
+        if (value != null && !updates.isUnfinished(value, 0, value.length)) {
             keys += sign;
             sum += sign
                     * Hashing.farmHashFingerprint64()

@@ -9,6 +9,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.server.replica.Composed;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
+import dev.tarn.store.LogClock;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
@@ -105,14 +106,14 @@ final class StreamWriter {
         private final FeedChunkBuilder chunk;
         private final Map<ByteString, StreamEntry> written = new HashMap<>();
         private @Nullable LogRecord last;
-        private long clockMs;
+        private LogClock clock;
 
         Draft(StreamState start, RecordScreen screen, boolean schemasCurrent) {
             this.start = start;
             this.screen = screen;
             this.schemasCurrent = schemasCurrent;
             chunk = new FeedChunkBuilder(start.position());
-            clockMs = start.clockMs();
+            clock = start.clock();
         }
 
         Obstacle add(LogRecord logged) {
@@ -131,7 +132,7 @@ final class StreamWriter {
                 return Obstacle.INCOMPLETE;
             }
             last = logged;
-            clockMs = Math.max(clockMs, logged.appendTimeMs());
+            clock = clock.then(logged.offset(), logged.appendTimeMs());
             if (!record.hasHeartbeat() && AppendWindows.admit(record, logged.appendTimeMs())) {
                 addEntry(record, logged);
             }
@@ -159,7 +160,7 @@ final class StreamWriter {
             if (record.hasSet()) {
                 StreamEntry inChunk = written.get(record.getKey());
                 composed = Composed.of(inChunk != null ? inChunk : store.get(key))
-                        .update(logged.offset(), record.getSet(), clockMs);
+                        .update(logged.offset(), record.getSet(), clock);
             } else {
                 Kind kind = record.hasPut() ? Kind.PUT : Kind.DELETE;
                 StreamEntry whole = new StreamEntry(
@@ -177,7 +178,7 @@ final class StreamWriter {
 
         void apply() {
             if (last != null) {
-                store.apply(chunk.finish(last.offset() + 1, last.epoch(), clockMs));
+                store.apply(chunk.finish(last.offset() + 1, last.epoch(), clock));
             }
         }
     }

@@ -23,7 +23,7 @@ final class VersionReader {
         this.version = version;
     }
 
-    /** What a key reads as, given its last stream entry, which lies at or above the cut. */
+    /** What a key reads as, given its last stream entry, which lies at or above the cut, and a state from before that. */
     byte @Nullable [] value(StreamEntry entry, StreamState state, DatasetCodec codec) {
         return switch (entry.kind()) {
             case PUT -> entry.value();
@@ -33,6 +33,13 @@ final class VersionReader {
                         .resolve(version.cut(), inBase(entry.key()), state, codec)
                         .value();
         };
+    }
+
+    /** The same as a checkpoint keeps it. */
+    byte @Nullable [] baseValue(StreamEntry entry, StreamState state, DatasetCodec codec) {
+        return entry.kind() == StreamEntry.Kind.COMPOSED
+                ? Composed.of(entry).toBaseValue(version.cut(), inBase(entry.key()), state, codec)
+                : value(entry, state, codec);
     }
 
     byte @Nullable [] inBase(byte[] key) {

@@ -21,6 +21,7 @@ import dev.tarn.server.replica.Replica;
 import dev.tarn.store.ExcerptReader;
 import dev.tarn.store.ExcerptTable;
 import dev.tarn.store.LookupBatch;
+import dev.tarn.store.StreamState;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -49,6 +50,8 @@ final class BatchRead {
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
     /** Per key, its number among the look-ups, or one of the refusals above. */
     private int[] slots = {};
+    /** Per key, its replica's state from before the look-up. */
+    private StreamState[] states = {};
 
     private int located;
     private int replyStart;
@@ -79,6 +82,7 @@ final class BatchRead {
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
         if (slots.length < request.count()) {
             slots = new int[request.count()];
+            states = new StreamState[request.count()];
         }
         for (int key = 0; key < request.count(); key++) {
             slots[key] = admit(found, key);
@@ -94,7 +98,8 @@ final class BatchRead {
             return NOT_SERVING;
         }
         long replicaFreshAsOfMs = replica.freshAsOfMs();
-        long position = replica.stream().state().position();
+        states[key] = replica.stream().state();
+        long position = states[key].position();
         if (!replica.serving()) {
             return NOT_SERVING;
         }
@@ -193,7 +198,7 @@ final class BatchRead {
             writeFound(out, excerpts.streamOffset() + 1, viewed, 0, viewed.length);
             return;
         }
-        LookupBatch.Result result = lookups.read(slots[key]);
+        LookupBatch.Result result = read(key);
         if (view != null && result == LookupBatch.Result.FOUND) {
             view.remember(slots[key], ByteBuffer.wrap(lookups.buffer(), lookups.valueStart(), lookups.valueLength()));
         }
@@ -204,6 +209,15 @@ final class BatchRead {
             case COMPOSED -> writeComposed(key, out);
             case CORRUPT, CLOSED -> refuse(key, result, out);
         }
+    }
+
+    private LookupBatch.Result read(int key) {
+        LookupBatch.Result result = lookups.read(slots[key]);
+        boolean unfinished = result == LookupBatch.Result.FOUND
+                && source().codec()
+                        .updates()
+                        .isUnfinished(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
+        return unfinished ? LookupBatch.Result.ABSENT : result;
     }
 
     private void writeValue(ByteBuf out, long position, byte[] bytes, int start, int length) {
@@ -246,8 +260,7 @@ final class BatchRead {
             }
             baseValue = result == LookupBatch.Result.FOUND ? base.value() : null;
         }
-        Composed.Resolved resolved =
-                composed.resolve(version.cut(), baseValue, replica.stream().state(), source().codec());
+        Composed.Resolved resolved = composed.resolve(version.cut(), baseValue, states[key], source().codec());
         byte[] value = resolved.value();
         if (value == null) {
             ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, resolved.position(), 0);

@@ -1,5 +1,6 @@
 package dev.tarn.server.replica;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.ComposedValue;
@@ -9,10 +10,13 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.UpdateCodec;
 import dev.tarn.records.ValueCodec;
+import dev.tarn.store.LogClock;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamState;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ public final class Composed {
      * @param position what a replica must have reached to give this answer or a later one
      */
     public record Resolved(byte @Nullable [] value, long position) {}
+
+    /** What counts in one version: a row or none, and the updates after it. */
+    private record Inputs(byte @Nullable [] whole, List<OffsetUpdates> updates) {}
 
     private Composed(ComposedValue parts) {
         this.parts = parts;
@@ -62,22 +69,29 @@ public final class Composed {
         };
     }
 
-    /** Adds an update that the log took when its clock read {@code clockMs}. Fields that had expired stay gone. */
-    public Composed update(long offset, FieldUpdates set, long clockMs) {
-        ComposedValue.Builder next = parts.toBuilder().clearUpdates();
-        if (expired(clockMs)) {
-            next.setDelete(true).setWholeOffset(lastOffset());
-        } else {
-            for (OffsetUpdates earlier : parts.getUpdatesList()) {
-                FieldUpdates.Builder left = earlier.getUpdates().toBuilder();
-                set.getFieldsMap().keySet().forEach(left::removeFields);
-                if (left.getFieldsCount() > 0) {
-                    next.addUpdates(earlier.toBuilder().setUpdates(left));
-                }
+    /** Adds an update, which the clock has seen. Fields that had expired stay gone. */
+    public Composed update(long offset, FieldUpdates set, LogClock clock) {
+        ComposedValue.Builder next = parts.toBuilder();
+        if (expired(clock)) {
+            next.clearUpdates().setDelete(true).setWholeOffset(lastOffset());
+        }
+        addUpdate(
+                next,
+                OffsetUpdates.newBuilder().setOffset(offset).setUpdates(set).build());
+        return new Composed(next.build());
+    }
+
+    private static void addUpdate(ComposedValue.Builder parts, OffsetUpdates update) {
+        List<OffsetUpdates> before = List.copyOf(parts.getUpdatesList());
+        parts.clearUpdates();
+        for (OffsetUpdates earlier : before) {
+            FieldUpdates.Builder left = earlier.getUpdates().toBuilder();
+            update.getUpdates().getFieldsMap().keySet().forEach(left::removeFields);
+            if (left.getFieldsCount() > 0) {
+                parts.addUpdates(earlier.toBuilder().setUpdates(left));
             }
         }
-        next.addUpdates(OffsetUpdates.newBuilder().setOffset(offset).setUpdates(set));
-        return new Composed(next.build());
+        parts.addUpdates(update);
     }
 
     public Composed expiringAt(long clockMs) {
@@ -98,26 +112,62 @@ public final class Composed {
      * lacks a schema that it takes.
      *
      * @param baseValue null if the base lacks the key; ignored unless {@link #needsBase}
-     * @param stream the store's state, for the log's clock
+     * @param stream the store's state from before the entry was looked up. A later one may have passed a write that
+     *     renewed the key
      */
     public Resolved resolve(long cut, byte @Nullable [] baseValue, StreamState stream, DatasetCodec codec) {
-        if (expired(stream.clockMs())) {
+        if (expired(stream)) {
             // Only a replica that has come this far is sure to have seen the clock pass.
-            return new Resolved(null, Math.max(stream.position(), lastOffset() + 1));
+            return new Resolved(null, stream.position());
         }
+        return new Resolved(merge(inputs(cut, baseValue, codec), codec), lastOffset() + 1);
+    }
+
+    /**
+     * What a checkpoint keeps of the key, with the arguments of {@link #resolve}. Fields that don't make a whole row
+     * yet are kept {@linkplain UpdateCodec#isUnfinished unfinished}, as a later update may add the rest.
+     */
+    public byte @Nullable [] toBaseValue(
+            long cut, byte @Nullable [] baseValue, StreamState stream, DatasetCodec codec) {
+        if (expired(stream)) {
+            return null;
+        }
+        Inputs inputs = inputs(cut, baseValue, codec);
+        byte[] row = merge(inputs, codec);
+        if (row != null || inputs.updates().isEmpty()) {
+            return row;
+        }
+        ComposedValue.Builder unfinished = ComposedValue.newBuilder().setFormat(FORMAT);
+        inputs.updates().forEach(update -> addUpdate(unfinished, update));
+        return Bytes.concat(
+                new byte[] {UpdateCodec.UNFINISHED}, unfinished.build().toByteArray());
+    }
+
+    private Inputs inputs(long cut, byte @Nullable [] baseValue, DatasetCodec codec) {
         byte[] whole =
                 needsBase(cut) ? baseValue : parts.hasPut() ? parts.getPut().toByteArray() : null;
-        List<FieldUpdates> updates = parts.getUpdatesList().stream()
+        List<OffsetUpdates> updates = new ArrayList<>();
+        if (whole != null && codec.updates().isUnfinished(whole, 0, whole.length)) {
+            updates.addAll(parse(whole, 1, whole.length - 1).parts.getUpdatesList());
+            whole = null;
+        }
+        parts.getUpdatesList().stream()
                 .filter(update -> update.getOffset() >= cut)
-                .map(OffsetUpdates::getUpdates)
-                .toList();
+                .forEach(updates::add);
+        return new Inputs(whole, updates);
+    }
+
+    private static byte @Nullable [] merge(Inputs inputs, DatasetCodec codec) {
+        byte[] whole = inputs.whole();
+        List<FieldUpdates> updates =
+                inputs.updates().stream().map(OffsetUpdates::getUpdates).toList();
         for (FieldUpdates update : updates) {
             requireSchema(update.getSchemaId(), codec);
         }
         if (whole != null && !updates.isEmpty()) {
             requireSchema(ValueCodec.schemaId(ByteBuffer.wrap(whole)), codec);
         }
-        return new Resolved(codec.updates().merge(whole, updates), lastOffset() + 1);
+        return codec.updates().merge(whole, updates);
     }
 
     private static void requireSchema(int id, DatasetCodec codec) {
@@ -126,8 +176,12 @@ public final class Composed {
         }
     }
 
-    private boolean expired(long clockMs) {
-        return parts.hasExpiresAtMs() && clockMs >= parts.getExpiresAtMs();
+    private boolean expired(StreamState stream) {
+        return lastOffset() < stream.position() && expired(stream.clock());
+    }
+
+    private boolean expired(LogClock clock) {
+        return parts.hasExpiresAtMs() && clock.highestMsSince(lastOffset()) >= parts.getExpiresAtMs();
     }
 
     private long lastOffset() {

@@ -1,0 +1,42 @@
+package dev.tarn.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class LogClockTest {
+    @Test
+    void itGivesTheHighestTimeFromEachOffsetOnWhereverItBegan() {
+        Random random = new Random(1);
+        for (int run = 0; run < 200; run++) {
+            long[] times = random.longs(30, 0, 20).toArray();
+            int first = random.nextInt(times.length);
+            LogClock clock = LogClock.at(random.nextLong(40));
+            for (int next = first; next < times.length; next++) {
+                clock = throughAChunk(clock.then(next, times[next]));
+                for (int offset = first; offset <= next; offset++) {
+                    assertThat(clock.highestMsSince(offset))
+                            .isEqualTo(
+                                    Arrays.stream(times, offset, next + 1).max().orElseThrow());
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPeakGoesOnceTimeHasPassedIt() {
+        LogClock steppedBack = LogClock.at(10).then(1, 5);
+        assertThat(steppedBack.peaks()).hasSize(1);
+        assertThat(steppedBack.then(2, 10)).isEqualTo(LogClock.at(10));
+    }
+
+    private static LogClock throughAChunk(LogClock clock) {
+        FeedChunk sent =
+                new FeedChunkBuilder(0).add(Fixtures.put(0, 0, "value")).finish(1, 1, clock);
+        FeedChunk received = FeedChunk.parse(sent.bytes());
+        assertThat(received.entries()).hasSize(1);
+        return received.end().clock();
+    }
+}
