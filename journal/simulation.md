@@ -38,15 +38,26 @@ Each has a case in `KnownBugsTest`, which was seen to fail with the fix taken ou
 A profile also showed each server syncing its saved control state on every progress record. It now saves at most twice
 a second.
 
-## One that is not fixed
+## Expiry depended on records below the trim mark
 
-The log's clock is the highest append time that a replica has applied. One that is rebuilt from a trimmed log has not
+Writes first expired by the highest append time that a replica had applied. One that is rebuilt from a trimmed log has not
 seen the records below the trim mark. If one of those came from a broker whose clock was ahead by more than the time to
-live, the replica keeps writes that the others have expired. A script showed it with a step of 20 s and a time to live
-of 3 s, and passed with a step of 2.5 s.
+live, it kept writes that the others had expired. A script showed it with a step of 20 s and a time to live of 3 s. For a
+while this was written up as a limit and the schedules' skew was narrowed, though Converged may not depend on a clock.
 
-Using the last record's time instead would bring expired keys back. Carrying the clock in heartbeats would only narrow
-the window. So it is a documented limit, and schedules with a time to live keep brokers' clocks within it.
+| Option | Against |
+|---|---|
+| The last record's time | Brings expired keys back |
+| The clock in heartbeats | Only narrows the window |
+| The clock with the trim mark | A cut lies in the past, and after compaction nobody knows the clock there. One wrong clock would still expire all new writes until time caught up |
+| **The highest time from the write on** | Each chunk lists the backward steps that time has yet to pass, at 16 bytes each |
+
+## Unknown schemas caused takeovers
+
+A record that names an unknown schema waits until the control state is newer than the record. The leader dated a batch when
+it read it, and read the next only after that wait, so waits added up: ten such records took over 2.5 s, the next in line
+took over, and both counted them. Reading ahead during a wait fixed that case. With ten bad records a second, one seed in
+five still had a takeover, so a waiting leader now also asks for the control state instead of sitting out the long poll.
 
 ## Planted bugs
 

@@ -96,7 +96,8 @@ public final class ServerCore implements CallHandler {
                 resources.loop(),
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
-        replicas = new Replicas(new Host(node, resources, control::state, catalog, disk, inbound, reporter::sendSoon));
+        replicas = new Replicas(new Host(
+                node, resources, control::state, catalog, disk, inbound, reporter::sendSoon, control::refresh));
         feeds = new FeedServer(resources, replicas, outbound);
         checkpointer = new Checkpointer(node, resources, activity, control::state, catalog);
     }

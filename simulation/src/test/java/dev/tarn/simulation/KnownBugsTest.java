@@ -247,4 +247,44 @@ class KnownBugsTest {
             simulation.replicas.awaitFresh(simulation.world.scheduler.nowMs() - 2_500, 0);
         });
     }
+
+    @Test
+    void aReplicaRebuiltFromATrimmedLogAgreesOnExpiryAfterABrokersClockWasFarAhead() {
+        Schedules.check(1, 10, _ -> Shape.of(3, 1).withPartialUpdates().withTtl(3_000), simulation -> {
+            simulation.faults.skewLogClock(60_000, 1_500);
+            simulation.runFor(3_000);
+            for (int pushes = 0; pushes < 3; pushes++) {
+                simulation.push("east");
+            }
+            assertThat(simulation.world.truth.dataset().getTrim(0)).isPositive();
+            simulation.excuse(Promise.SERVED, "north");
+            simulation.excuse(Promise.FRESH, "north");
+            for (SimServer server : simulation.world.servers("north")) {
+                simulation.faults.crash(server, SimDisk.Fate.EMPTY, 0);
+            }
+            simulation.faults.cut(
+                    "north's servers from the others",
+                    (from, to) -> from.region().equals("north") != to.region().equals("north"),
+                    8_000);
+            simulation.runFor(10_000);
+        });
+    }
+
+    @Test
+    void aRunOfRecordsThatNameUnknownSchemasCausesNoTakeover() {
+        Schedules.check(1, 20, _ -> Shape.PLAIN, simulation -> {
+            simulation.runFor(3_000);
+            for (int i = 0; i < 100; i++) {
+                simulation.faults.appendMalformedRecord();
+                simulation.runFor(100);
+            }
+            simulation.runFor(5_000);
+            for (String region : World.REGIONS) {
+                assertThat(simulation.world.servers(region).stream()
+                                .mapToDouble(server -> server.count("skipped.records"))
+                                .sum())
+                        .isEqualTo(100);
+            }
+        });
+    }
 }

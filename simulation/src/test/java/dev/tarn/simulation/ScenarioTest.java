@@ -6,7 +6,6 @@ import dev.tarn.client.WriteResult;
 import dev.tarn.log.Topic;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Promise;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -148,12 +147,10 @@ class ScenarioTest {
             }
             simulation.runFor(5_000);
             for (String region : World.REGIONS) {
-                // A leader stalls on an unknown schema, so the next in line may read and count the same records.
-                double[] counts = simulation.world.servers(region).stream()
-                        .mapToDouble(server -> server.count("skipped.records"))
-                        .toArray();
-                assertThat(Arrays.stream(counts).sum()).isGreaterThanOrEqualTo(10);
-                assertThat(Arrays.stream(counts).max().orElseThrow()).isLessThanOrEqualTo(10);
+                assertThat(simulation.world.servers(region).stream()
+                                .mapToDouble(server -> server.count("skipped.records"))
+                                .sum())
+                        .isEqualTo(10);
             }
         });
     }

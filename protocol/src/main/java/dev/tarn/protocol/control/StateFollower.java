@@ -38,6 +38,7 @@ public final class StateFollower implements AutoCloseable {
     private static final long STALE_MS = 2_500;
     private static final long RETRY_MS = 200;
     private static final long BUSY_RETRY_MS = 500;
+    private static final long REFRESH_MS = 150;
     private static final long PROBE_MS = 5_000;
     /** While its sources are stale, it keeps asking this many of the first, where freshness is likeliest to return. */
     private static final int PROBED_WHILE_STALE = 4;
@@ -52,6 +53,7 @@ public final class StateFollower implements AutoCloseable {
     private int failuresInARow;
     private long timeoutMs = TIMEOUT_MS;
     private long lastProbeMs;
+    private long nextRefreshMs = Long.MIN_VALUE;
     private int probes;
 
     /**
@@ -104,6 +106,14 @@ public final class StateFollower implements AutoCloseable {
     /** Serves another node's poll from this copy. */
     public CompletableFuture<Reply> answer(SyncState sync) {
         return feed.answer(sync);
+    }
+
+    /** For one who waits for freshness, which ends no long poll. Call it on the loop, as often as wanted. */
+    public void refresh() {
+        if (source != null && !closed && loop.nowMs() >= nextRefreshMs) {
+            nextRefreshMs = loop.nowMs() + REFRESH_MS;
+            sync(source, 0);
+        }
     }
 
     /** Why the latest poll failed, if it did. */

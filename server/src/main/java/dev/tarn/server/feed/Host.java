@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  *
  * @param inbound for what they copy here. Sending has a budget of its own, so two servers never wait for each other
  * @param onNews tells the controller of a change without waiting for the next report
+ * @param refreshState asks for the control state without waiting for the running poll
  */
 public record Host(
         NodeConfig node,
@@ -20,7 +21,8 @@ public record Host(
         Catalog catalog,
         ServerDisk disk,
         Budget inbound,
-        Runnable onNews) {
+        Runnable onNews,
+        Runnable refreshState) {
 
     long nowMs() {
         return resources.loop().nowMs();

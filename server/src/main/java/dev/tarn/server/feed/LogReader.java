@@ -9,7 +9,9 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.store.StreamState;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,6 +21,8 @@ final class LogReader implements StreamSource {
     static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
     private static final long WAIT_FOR_PEER_MS = 10_000;
+    private static final long READ_AHEAD_BYTES = 4 << 20;
+    private static final long RECORD_OVERHEAD_BYTES = 64;
 
     private final HostedReplica replica;
     private final Host host;
@@ -26,7 +30,23 @@ final class LogReader implements StreamSource {
     private final Topic topic;
     private final Log.Cursor cursor;
     private final Consumer<TarnException> onFailure;
+    /** The first is being written. There are more only after it has had to wait for the control state. */
+    private final Queue<Batch> batches = new ArrayDeque<>();
+
+    private long queuedBytes;
+    private boolean reading;
+    private boolean awaitingSchemas;
     private long heardMs;
+    /** The offset of the first heartbeat, whose acknowledgement dates all older records at once. */
+    private long backlogEnd;
+
+    private long backlogSavedByMs;
+
+    private record Batch(List<LogRecord> records, long bytes, long readMs, long savedByMs) {
+        long heapBytes() {
+            return bytes + RECORD_OVERHEAD_BYTES * records.size();
+        }
+    }
 
     LogReader(HostedReplica replica, Consumer<TarnException> onFailure) {
         this.replica = replica;
@@ -61,6 +81,10 @@ final class LogReader implements StreamSource {
                 host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
                 offset -> {
                     host.count(Count.HEARTBEATS_SAVED, 1);
+                    if (backlogEnd == 0) {
+                        backlogEnd = offset;
+                        backlogSavedByMs = host.nowMs();
+                    }
                     next.run();
                     replica.freshOnceAt(offset + 1, sentMs);
                 },
@@ -71,8 +95,26 @@ final class LogReader implements StreamSource {
                 });
     }
 
+    /** Each batch is dated as it arrives, so that one wait for the control state settles all that came before it. */
     private void read() {
-        activity.when(cursor.next(), records -> write(records, host.nowMs()), this::readFailed);
+        if (!reading && (batches.isEmpty() || (awaitingSchemas && queuedBytes < READ_AHEAD_BYTES))) {
+            reading = true;
+            activity.when(cursor.next(), this::arrived, this::readFailed);
+        }
+    }
+
+    private void arrived(List<LogRecord> records) {
+        reading = false;
+        heardMs = host.nowMs();
+        boolean inBacklog = !records.isEmpty() && records.getLast().offset() < backlogEnd;
+        long bytes = records.stream().mapToLong(record -> record.value().length).sum();
+        Batch batch = new Batch(records, bytes, heardMs, inBacklog ? backlogSavedByMs : heardMs);
+        batches.add(batch);
+        queuedBytes += batch.heapBytes();
+        if (batches.size() == 1) {
+            write(batch);
+        }
+        read();
     }
 
     private void readFailed(TarnException failure) {
@@ -84,23 +126,22 @@ final class LogReader implements StreamSource {
         }
     }
 
-    private void write(List<LogRecord> records, long readMs) {
+    private void write(Batch batch) {
         heardMs = host.nowMs();
-        activity.when(submit(records, readMs), written -> wrote(records, readMs, written), failure -> {
+        activity.when(submit(batch), written -> wrote(batch, written), failure -> {
             if (failure.code() == ErrorCode.OVERLOADED) {
-                write(records, readMs);
+                write(batch);
             } else {
                 onFailure.accept(failure);
             }
         });
     }
 
-    private CompletableFuture<StreamWriter.Written> submit(List<LogRecord> records, long readMs) {
+    private CompletableFuture<StreamWriter.Written> submit(Batch batch) {
         DatasetView view = host.catalog().dataset(replica.id().datasetId());
-        boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > readMs;
+        boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > batch.savedByMs();
         RecordScreen screen = replica.screen();
-        Supplier<StreamWriter.Written> job = () -> replica.writer().write(records, screen, schemasCurrent);
-        long bytes = records.stream().mapToLong(record -> record.value().length).sum();
+        Supplier<StreamWriter.Written> job = () -> replica.writer().write(batch.records(), screen, schemasCurrent);
         if (replica.view().caughtUp()) {
             return replica.change(activity, host.resources().live().work(), job);
         }
@@ -109,23 +150,30 @@ final class LogReader implements StreamSource {
                         Budget.Use.REBUILD,
                         Timing.BULK_TIMEOUT_MS,
                         () -> replica.change(activity, host.resources().bulk().work(), job),
-                        written -> bytes);
+                        written -> batch.bytes());
     }
 
-    private void wrote(List<LogRecord> records, long readMs, StreamWriter.Written written) {
+    private void wrote(Batch batch, StreamWriter.Written written) {
         if (!written.skipped().isEmpty()) {
             host.count(Count.SKIPPED_RECORDS, written.skipped().size());
             replica.warn("skipped a record of the stream log", written.skipped().getFirst());
         }
+        awaitingSchemas = written.obstacle() == StreamWriter.Obstacle.UNKNOWN_SCHEMA;
+        if (awaitingSchemas) {
+            host.refreshState().run();
+        }
         if (written.obstacle() == StreamWriter.Obstacle.NONE) {
-            host.count(
-                    Count.STREAM_FROM_LOG,
-                    records.stream().mapToLong(record -> record.value().length).sum());
-            read();
-        } else if (written.obstacle() == StreamWriter.Obstacle.INCOMPLETE && host.nowMs() - readMs > WAIT_FOR_PEER_MS) {
+            host.count(Count.STREAM_FROM_LOG, batch.bytes());
+            queuedBytes -= batches.remove().heapBytes();
+            if (!batches.isEmpty()) {
+                write(batches.element());
+            }
+        } else if (written.obstacle() == StreamWriter.Obstacle.INCOMPLETE
+                && host.nowMs() - batch.readMs() > WAIT_FOR_PEER_MS) {
             replica.view().reportCorrupt("no peer is left to finish its copy, and the log alone can't");
         } else {
-            activity.after(RETRY_MS, () -> write(records, readMs));
+            activity.after(RETRY_MS, () -> write(batch));
         }
+        read();
     }
 }
