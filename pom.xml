@@ -221,6 +221,9 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <!-- Each JVM has a cluster of its own. In this order the longest class, ChaosIT, starts among the first. -->
+            <forkCount>0.125C</forkCount>
+            <runOrder>alphabetical</runOrder>
             <environmentVariables>
               <!-- Test clusters are too short-lived to repay the optimising compiler. -->
               <TARN_CROWDED>1</TARN_CROWDED>

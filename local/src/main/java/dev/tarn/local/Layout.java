@@ -39,11 +39,13 @@ public record Layout(int serversPerRegion, int firstPort) {
         }
     }
 
-    /** A layout on ports that are free at the moment. */
+    /** A layout on ports that are free at the moment, and that no other caller gets while this process lives. */
     public static Layout onFreePorts(int serversPerRegion) {
         for (int attempt = 0; attempt < 100; attempt++) {
-            int first = ThreadLocalRandom.current().nextInt(SEARCH_FROM, SEARCH_TO);
-            if (Ports.firstBusy(HOST, first, portCount(serversPerRegion)).isEmpty()) {
+            int first = SEARCH_FROM
+                    + Ports.BLOCK * ThreadLocalRandom.current().nextInt((SEARCH_TO - SEARCH_FROM) / Ports.BLOCK);
+            int count = portCount(serversPerRegion);
+            if (Ports.firstBusy(HOST, first, count).isEmpty() && Ports.reserve(HOST, first, count)) {
                 return new Layout(serversPerRegion, first);
             }
         }

@@ -1,10 +1,13 @@
-package dev.tarn.verify.chaos;
+package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.tarn.local.Layout;
+import dev.tarn.verify.chaos.Chaos;
+import dev.tarn.verify.chaos.Outcome;
+import dev.tarn.verify.chaos.Scenario;
 import dev.tarn.verify.chaos.scenario.Scenarios;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,10 +22,9 @@ import org.junit.jupiter.api.condition.OS;
 
 /** The short form of every scenario, on as many clusters side by side as the machine can carry. */
 @EnabledOnOs(OS.LINUX)
-class ScenariosIT {
+class ChaosIT {
     private static final int CORES_PER_CLUSTER = 8;
     private static final int MOST_CLUSTERS = 4;
-    private static final int PORTS_PER_CLUSTER = 100;
     private static final Chaos.Settings SETTINGS = new Chaos.Settings(Path.of("target", "clusters", "chaos"), 1, true);
 
     private record Job(Scenario scenario, CompletableFuture<Outcome> outcome) {}
@@ -34,9 +36,8 @@ class ScenariosIT {
                 .toList();
         Queue<Job> waiting = new ConcurrentLinkedQueue<>(jobs);
         int clusters = Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER, 1, MOST_CLUSTERS);
-        int firstPort = Layout.onFreePorts(Layout.DEFAULT_SERVERS).firstPort();
         for (int i = 0; i < clusters; i++) {
-            Layout layout = new Layout(Layout.DEFAULT_SERVERS, firstPort + i * PORTS_PER_CLUSTER);
+            Layout layout = Layout.onFreePorts(Layout.DEFAULT_SERVERS);
             Thread.ofPlatform().start(() -> work(waiting, layout));
         }
         return jobs.stream()
