@@ -34,6 +34,6 @@ final class AnswerChecker {
     /** Notes that a version shows a push, and says whether that agrees with all that was seen before. */
     boolean shows(long version, long push) {
         Long known = pushOfVersion.get(version);
-        return (known != null ? known : pushOfVersion.computeIfAbsent(version, unused -> push)) == push;
+        return (known != null ? known : pushOfVersion.computeIfAbsent(version, _ -> push)) == push;
     }
 }

@@ -35,7 +35,11 @@ public final class Benchmark {
 
     private record Held(TarnTarget.Written push, long tag) {}
 
-    /** @param seconds from the command until the healthy regions served the version */
+    /**
+     * An event of the workload that made a version.
+     *
+     * @param seconds from the command until the healthy regions served the version
+     */
     public record EventReport(int atSecond, String action, long version, double seconds) {}
 
     public record Report(double worstP99Ms, long wrongReads, List<WindowReport> windows, List<EventReport> events) {
@@ -68,7 +72,11 @@ public final class Benchmark {
         this.progress = progress;
     }
 
-    /** @param servers those whose CPU time counts, if they run on this machine */
+    /**
+     * Runs one workload.
+     *
+     * @param servers those whose CPU time counts, if they run on this machine
+     */
     public static Report run(
             Workload workload,
             ClusterConfig cluster,

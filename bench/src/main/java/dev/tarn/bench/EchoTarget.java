@@ -75,7 +75,7 @@ final class EchoTarget implements Target, AutoCloseable {
         return CompletableFuture.allOf(parts.keySet().stream()
                         .map(server -> transport.get(addresses.get(server), request(parts.get(server)), TIMEOUT_MS))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused -> NOTHING);
+                .thenApply(_ -> NOTHING);
     }
 
     private GetRequest request(List<byte[]> keys) {

@@ -45,7 +45,7 @@ public final class FreshnessProbe implements AutoCloseable {
             probes.register();
             target.write(key, Longs.toByteArray(dueNanos))
                     .thenCompose(saved -> timeUntilShown(key, load.windowAt(dueNanos)))
-                    .whenComplete((unused, failure) -> probes.arriveAndDeregister());
+                    .whenComplete((_, failure) -> probes.arriveAndDeregister());
         });
         probes.arriveAndAwaitAdvance();
     }

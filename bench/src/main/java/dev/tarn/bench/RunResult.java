@@ -39,7 +39,11 @@ public record RunResult(int format, long startEpochSecond, int seconds, List<Win
         }
     }
 
-    /** @param failures gets one error from each window that had any */
+    /**
+     * Makes one report of runs that took place side by side.
+     *
+     * @param failures gets one error from each window that had any
+     */
     public static Benchmark.Report merge(List<RunResult> results, Consumer<String> failures) {
         RunResult first = results.getFirst();
         Workload.require(

@@ -37,7 +37,11 @@ public record SharedRun(
         }
     }
 
-    /** @param probe whether to measure save-to-readable too, which takes a client for every region */
+    /**
+     * Runs this share of the load.
+     *
+     * @param probe whether to measure save-to-readable too, which takes a client for every region
+     */
     public RunResult onDataset(String dataset, boolean probe) {
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, clients, List.of());
                 FreshnessProbe freshness = probe ? new FreshnessProbe(cluster, dataset) : null) {

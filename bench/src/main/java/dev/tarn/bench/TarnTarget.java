@@ -164,7 +164,7 @@ public final class TarnTarget implements Target, AutoCloseable {
 
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
-            return source.getAllAsync(unused -> keys, view, options)
+            return source.getAllAsync(_ -> keys, view, options)
                     .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
         }
 

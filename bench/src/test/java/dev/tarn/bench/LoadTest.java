@@ -110,7 +110,7 @@ class LoadTest {
             }
         };
         WindowReport window = new Load(workload, target, Duration.ofMinutes(1))
-                .run(List.of(), unused -> {})
+                .run(List.of(), _ -> {})
                 .getFirst();
         assertThat(window.wrongReads()).isZero();
         assertThat(window.failedReads()).isBetween(60L, 140L);

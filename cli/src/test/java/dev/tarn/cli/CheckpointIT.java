@@ -102,7 +102,7 @@ class CheckpointIT {
                 }
                 default -> {
                     String field = random.nextBoolean() ? "x" : "y";
-                    expected.computeIfAbsent(key, unused -> new HashMap<>(Map.of("x", 0, "y", 0)))
+                    expected.computeIfAbsent(key, _ -> new HashMap<>(Map.of("x", 0, "y", 0)))
                             .put(field, number);
                     writes.add(Map.of("key", key, "set", Map.of(field, number)));
                 }

@@ -111,7 +111,7 @@ class IngestIT {
                     Write.put(key, new byte[] {2}).within(0, now - hour),
                     Write.delete(key).within(now + hour, now + 2 * hour),
                     Write.put(new byte[] {2}, key));
-            assertThat(TarnClient.await(dataset.writeAsync(unused -> writes, session))
+            assertThat(TarnClient.await(dataset.writeAsync(_ -> writes, session))
                             .outcomes())
                     .containsExactly(Outcome.SAVED, Outcome.REFUSED, Outcome.REFUSED, Outcome.SAVED);
             assertThat(dataset.get(key, ReadOptions.in(session)).value()).containsExactly(1);

@@ -67,6 +67,7 @@ public final class ServerNode implements AutoCloseable {
         return new Resources.Lane(transport, pool(name, priority));
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.
     private ExecutorService pool(String name, int priority) {
         ExecutorService pool = Executors.newFixedThreadPool(
                 THREADS_PER_POOL,

@@ -43,7 +43,11 @@ public final class ControlBench implements AutoCloseable {
     private static final int CREATED_TOGETHER = 25;
     private static final int REPLICAS = 3;
 
-    /** @param limit null where there is no target */
+    /**
+     * One measured figure, with its target.
+     *
+     * @param limit null where there is no target
+     */
     public record Figure(
             String name,
             double value,

@@ -35,7 +35,8 @@ final class Fleet implements AutoCloseable {
             .limit(2 * THREADS)
             .toList();
 
-    private final Map<Long, ControlFold.Outcome> folded = CacheBuilder.newBuilder().concurrencyLevel(1)
+    private final Map<Long, ControlFold.Outcome> folded = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
             .maximumSize(FOLDS_KEPT)
             .<Long, ControlFold.Outcome>build()
             .asMap();

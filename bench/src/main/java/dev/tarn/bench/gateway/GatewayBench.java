@@ -33,7 +33,11 @@ public final class GatewayBench {
     private static final int LARGE_BYTES = 15 * 1024;
     private static final int MAX_DIMENSIONS = 256;
 
-    /** @param gatewayCpuMicros for each request */
+    /**
+     * What one kind of request took.
+     *
+     * @param gatewayCpuMicros for each request
+     */
     public record Timing(long p50Micros, long p99Micros, long gatewayCpuMicros) {}
 
     public record Row(String shape, Timing java, Timing http, Timing redis) {

@@ -67,7 +67,11 @@ public final class ColdReads {
         this.progress = progress;
     }
 
-    /** @param cgroup the directory of an empty cgroup that has a memory limit */
+    /**
+     * Measures reads of more data than fits in memory.
+     *
+     * @param cgroup the directory of an empty cgroup that has a memory limit
+     */
     public static List<Step> run(Path cgroup, Consumer<String> progress) throws IOException, InterruptedException {
         long limit = memoryLimit(cgroup);
         int keys = (int) (DATA_OVER_MEMORY * limit / VALUE_BYTES.mean());
@@ -129,7 +133,7 @@ public final class ColdReads {
     }
 
     private WindowReport load(Workload workload) {
-        return new Load(workload, target, PATIENCE).run(List.of(), unused -> {}).getFirst();
+        return new Load(workload, target, PATIENCE).run(List.of(), _ -> {}).getFirst();
     }
 
     private double counter(String name) {

@@ -31,6 +31,8 @@ public final class Peers {
     private final Consumer<String> progress;
 
     /**
+     * One comparison of Tarn with a peer.
+     *
      * @param tarn keys a second per server core, at the highest rate that held
      * @param tarnWithSupport the same with the cores that the log and the region's controller used counted too
      */

@@ -74,7 +74,7 @@ final class RateSearch {
 
     private WindowReport trial(double rate, int seconds) {
         WindowReport window = new Load(workload.at(rate, seconds), target, PATIENCE)
-                .run(List.of(), unused -> {})
+                .run(List.of(), _ -> {})
                 .getFirst();
         progress.accept(window.line());
         if (window.wrongReads() > 0) {

@@ -165,7 +165,7 @@ final class ValkeyTarget implements Target, AutoCloseable {
                                 : shards.get(shard).mget(parts.get(shard)));
             }
             return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                    .thenApply(unused -> {
+                    .thenApply(_ -> {
                         int[] taken = new int[shards.size()];
                         byte[][] values = new byte[shardOfKey.length][];
                         Arrays.setAll(values, i -> replies.get(shardOfKey[i]).join()[taken[shardOfKey[i]]++]);

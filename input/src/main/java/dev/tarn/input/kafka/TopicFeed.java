@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -49,7 +48,6 @@ final class TopicFeed {
 
     private static final long BROKER_CLOCK_SLACK_MS = 1_000;
     private static final long RETRY_MS = 1_000;
-    private static final String NOTE = "tarn-1 writing to %d until %d";
     private static final Pattern NOTE_PARTS = Pattern.compile("tarn-1 writing to ([0-9]{1,18}) until ([0-9]{1,18})");
     private static final Duration POLL = Duration.ofMillis(200);
     private static final long REQUEST_BYTES = Limits.REQUEST_BYTES / 4;
@@ -188,7 +186,7 @@ final class TopicFeed {
         Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
         starts.forEach((source, start) -> intent.put(
                 source,
-                new OffsetAndMetadata(start, String.format(Locale.ROOT, NOTE, consumer.position(source), untilMs))));
+                new OffsetAndMetadata(start, "tarn-1 writing to " + consumer.position(source) + " until " + untilMs)));
         return intent;
     }
 

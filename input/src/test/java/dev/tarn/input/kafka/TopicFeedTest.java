@@ -79,7 +79,7 @@ class TopicFeedTest {
 
         World(long seed, boolean keepsNotes, boolean keepsWindows) {
             this.random = new Random(seed);
-            this.skewMs = random.nextInt(30_000) - 15_000;
+            this.skewMs = random.nextInt(30_000) - 15_000L;
             this.keepsWindows = keepsWindows;
             this.keepsNotes = keepsNotes;
             this.keys = random.ints(MESSAGES, 0, KEYS_PER_PARTITION).toArray();

@@ -45,7 +45,8 @@ final class MathChoice {
 
     private void race(FloatMath vector, int roundsLeft) {
         // The shorter of two timings, lest a pause decide.
-        if (time(vector) < Math.min(time(scalar), time(scalar))) {
+        long firstScalar = time(scalar);
+        if (time(vector) < Math.min(firstScalar, time(scalar))) {
             chosen = vector;
         } else if (roundsLeft > 0) {
             loop.execute(() -> loop.schedule(ROUND_GAP_MS, () -> mayBlock.execute(() -> race(vector, roundsLeft - 1))));

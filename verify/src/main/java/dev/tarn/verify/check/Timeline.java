@@ -16,7 +16,11 @@ public final class Timeline {
 
     private static final int WINDOW_SECONDS = 10;
 
-    /** @param unsaved writes that were refused, or whose outcome is unknown */
+    /**
+     * The traffic of one stretch of time.
+     *
+     * @param unsaved writes that were refused, or whose outcome is unknown
+     */
     public record Row(
             long fromSecond,
             long reads,

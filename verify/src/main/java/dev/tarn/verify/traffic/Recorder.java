@@ -64,16 +64,16 @@ public final class Recorder implements AutoCloseable {
         }
         CompletableFuture<?> pushes = CompletableFuture.allOf(schedule.pushSeconds().stream()
                 .map(second -> at(startMs + 1000L * second)
-                        .thenCompose(unused -> RecordedPush.run(home, plan, loop, history))
+                        .thenCompose(_ -> RecordedPush.run(home, plan, loop, history))
                         .thenAccept(push -> progress.accept("Version " + push.version() + " is served at second "
                                 + (loop.nowMs() - startMs) / 1000)))
                 .toArray(CompletableFuture<?>[]::new));
         await(at(startMs));
         traffic.start();
         long endMs = startMs + 1000L * schedule.seconds();
-        await(at(endMs).thenCompose(unused -> traffic.stop()));
-        await(pushes.handle((unused, failure) -> true));
-        await(at(endMs + SETTLE_MS).thenCompose(unused -> traffic.finish()));
+        await(at(endMs).thenCompose(_ -> traffic.stop()));
+        await(pushes.handle((_, failure) -> true));
+        await(at(endMs + SETTLE_MS).thenCompose(_ -> traffic.finish()));
         await(pushes);
     }
 

@@ -2,6 +2,7 @@ package dev.tarn.verify.chaos.load;
 
 import static dev.tarn.local.Layout.REGIONS;
 
+import com.google.errorprone.annotations.FormatMethod;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.FreshnessProbe;
 import dev.tarn.bench.Load;
@@ -104,6 +105,7 @@ final class Heavy implements AutoCloseable {
                 work, task -> Thread.ofPlatform().daemon().start(task));
     }
 
+    @FormatMethod
     static String format(String pattern, Object... values) {
         return String.format(Locale.ROOT, pattern, values);
     }
