@@ -23,3 +23,21 @@ would be saved while the caller is told that it failed. Writes are refused until
 gateway with a 400 MB heap out of memory. Counting values as they arrive, and rendering off the heap, was not enough
 either: unanswered hedges in the client kept finished requests alive. With both fixed, the same gateway lived through
 three bursts of 100 such reads, answering 5 to 7 of each and refusing the rest as `OVERLOADED`.
+
+## Large answers
+
+`tarn bench gateway` showed the widest gaps on 100-key answers. A profile put a fifth of the samples in copies to a reply
+buffer that grew into unpooled memory, and most of the rest in printing floats and looking for characters to escape.
+Replies are now built from pooled pieces, base64 comes from the JDK, and strings are checked eight bytes at a time.
+
+HTTP's median over the Java client's, one run each on different busy machines:
+
+| Answer | Before | After |
+|---|--:|--:|
+| 100 × 1 KB of bytes | 5.0 | 2.0 |
+| 100 × 15 KB of bytes | 4.8 | 2.8 |
+| 100 × 1 KB records | 4.5 | 3.5 |
+| 100 × 15 KB records | 2.9 | 2.0 |
+
+Floats remain the widest gap: Jackson took 85 ns for each, and a `StringBuilder` 63. A printer of our own for floats
+without an exponent matched Jackson on every one of them, but took 62 ns, so we dropped it.
