@@ -46,9 +46,12 @@ public final class ServerNode implements AutoCloseable {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
-        RpcServer listener = ShortSlices.forThreadsOf(() -> RpcServer.start(
+        RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
                 cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf)));
         parts.register(listener::close);
+        if (Runtime.getRuntime().availableProcessors() == 1) {
+            Scheduling.compileOnlyWhenIdle();
+        }
     }
 
     public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

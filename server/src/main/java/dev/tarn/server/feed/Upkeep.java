@@ -17,7 +17,7 @@ final class Upkeep {
     private static final long COMPACTION_ROUND_MS = 1_000;
     private static final long SCRUB_ROUND_MS = 10_000;
     private static final long SCRUB_STEP_MS = 250;
-    private static final int SCRUB_STEP_BYTES = 1 << 20;
+    private static final int SCRUB_STEP_BYTES = 256 << 10;
 
     private final Resources resources;
     private final Map<ReplicaId, HostedReplica> replicas;
