@@ -134,11 +134,12 @@ public record Workload(
                 1, keys, 0, Spread.exactly(valueBytes), Spread.exactly(1), 0, 0, 0, 0, 0, 0, 1, List.of(), List.of());
     }
 
-    /** The same data and mix, at another rate and for another time. */
+    /** The same data and mix, at another rate and for another time, without the events. */
     public Workload at(double rate, int forSeconds) {
         ObjectNode settings = TOML.valueToTree(this);
         settings.setAll(TOML.<ObjectNode>valueToTree(
                 Map.of("reads_per_second", rate, "seconds", forSeconds, "warmup_seconds", 1)));
+        settings.putArray("events");
         return TOML.convertValue(settings, Workload.class);
     }
 
