@@ -39,7 +39,8 @@ class LoadTest {
         try (Stream<Path> files = Files.list(Path.of("workloads"))) {
             assertThat(files.map(file -> Workload.read(file, List.of("seed = 5"))))
                     .isNotEmpty()
-                    .allMatch(read -> read.seed() == 5 && read.at(7, 99).readsPerSecond() == 7);
+                    .allMatch(read ->
+                            read.seed() == 5 && read.at(7, read.seconds() + 1).readsPerSecond() == 7);
         }
     }
 

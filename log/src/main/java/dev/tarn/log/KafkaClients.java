@@ -63,8 +63,7 @@ public final class KafkaClients {
         return settings;
     }
 
-    /** Kafka's ordinary blocking producer with a push's batch sizes, which benchmarks compare pushes with. */
-    public Producer<byte[], byte[]> bareProducer() {
+    Producer<byte[], byte[]> bareProducer() {
         Map<String, Object> settings = producerSettings(Lane.BULK);
         settings.remove(ProducerConfig.MAX_BLOCK_MS_CONFIG);
         settings.remove(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION);

@@ -8,8 +8,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Futures;
-import dev.tarn.log.KafkaClients;
-import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.BareProducer;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.batch.BlockBuilder;
@@ -26,8 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** The steps that no push can avoid, each done alone and as plainly as it can be. */
 final class Floors {
@@ -44,13 +41,12 @@ final class Floors {
         Topic topic = Topic.batch(
                 ThreadLocalRandom.current().nextLong(),
                 ThreadLocalRandom.current().nextLong());
-        String name = new KafkaLayout(cluster).name(topic);
         try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster);
-                Producer<byte[], byte[]> producer = new KafkaClients(cluster).bareProducer()) {
+                BareProducer producer = new BareProducer(cluster, topic)) {
             await(admin.create(topic, partitions));
-            send(producer, name, partitions, partitions);
+            producer.send(block, partitions, partitions);
             Stopwatch watch = Stopwatch.createStarted();
-            send(producer, name, partitions, blocks);
+            producer.send(block, partitions, blocks);
             Duration took = watch.elapsed();
             await(admin.delete(topic));
             return took;
@@ -72,14 +68,6 @@ final class Floors {
         } finally {
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-    }
-
-    private void send(Producer<byte[], byte[]> producer, String topic, int partitions, long count) {
-        List<Future<?>> sent = new ArrayList<>();
-        for (long i = 0; i < count; i++) {
-            sent.add(producer.send(new ProducerRecord<>(topic, (int) (i % partitions), null, block)));
-        }
-        sent.forEach(Futures::getUnchecked);
     }
 
     private Path writeCopy(Path file) throws IOException {
