@@ -182,7 +182,7 @@ final class BatchGet {
 
     /** A retry after shedding waits, and is paid for. It starts over, so that it stays in the region. */
     private void backOff(TarnException overloaded, long nowMs) {
-        if (!budget.spend()) {
+        if (!budget.afterShedding.spend()) {
             throw overloaded;
         }
         backingOff = true;
@@ -207,7 +207,7 @@ final class BatchGet {
             unreached.add(peer.pace);
         }
         // Failing over is always allowed; only a hedge needs the budget.
-        if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || budget.spend()))) {
+        if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || budget.hedges.spend()))) {
             read.release(part);
             graceMs = Math.max(graceMs, Math.min(MAX_GRACE_MS, 2 * ageMs));
         } else {

@@ -2,20 +2,39 @@ package dev.tarn.client;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Holds hedges and retries after shedding to a tenth of the calls sent, with a small reserve for bursts. */
+/**
+ * Holds hedges to a tenth of the calls sent, and retries after shedding to another tenth. Each has a reserve for bursts.
+ * They are apart because a stall spends every hedge, just before the burst that follows it is shed.
+ */
 final class RetryBudget {
     private static final long CALLS_PER_RETRY = 10;
-    private static final long CAPACITY = 100 * CALLS_PER_RETRY;
 
-    private final AtomicLong balance = new AtomicLong(CAPACITY);
+    final Account hedges = new Account(100);
+    final Account afterShedding = new Account(400);
 
     void earn(int calls) {
-        if (balance.get() < CAPACITY) {
-            balance.addAndGet(calls);
-        }
+        hedges.earn(calls);
+        afterShedding.earn(calls);
     }
 
-    boolean spend() {
-        return balance.getAndUpdate(left -> left >= CALLS_PER_RETRY ? left - CALLS_PER_RETRY : left) >= CALLS_PER_RETRY;
+    static final class Account {
+        private final long capacity;
+        private final AtomicLong balance;
+
+        private Account(long reserve) {
+            capacity = reserve * CALLS_PER_RETRY;
+            balance = new AtomicLong(capacity);
+        }
+
+        private void earn(int calls) {
+            if (balance.get() < capacity) {
+                balance.addAndGet(calls);
+            }
+        }
+
+        boolean spend() {
+            return balance.getAndUpdate(left -> left >= CALLS_PER_RETRY ? left - CALLS_PER_RETRY : left)
+                    >= CALLS_PER_RETRY;
+        }
     }
 }

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All times here are simulated. */
@@ -263,6 +264,14 @@ class ReadTest {
             cluster.assertFails(start(), ErrorCode.OVERLOADED);
         }
         assertThat(cluster.gets("east")).isEqualTo(cluster.gets("")).isLessThan(2500);
+    }
+
+    @Test
+    void aBurstThatIsShedAfterAStallIsRiddenOut() {
+        set("east", node -> node.failure = ErrorCode.OVERLOADED);
+        loop.schedule(3, () -> set("east", node -> node.failure = null));
+        Stream.generate(this::start).limit(300).toList().forEach(loop::await);
+        assertThat(cluster.gets("east")).isGreaterThanOrEqualTo(600);
     }
 
     @Test

@@ -78,7 +78,8 @@ final class BatchRead {
             throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset");
         }
         dataset = found;
-        freshAsOfMs = found.controlFreshAsOfMs(request.version());
+        // A replica may hold a new version a moment before the catalog lists it.
+        freshAsOfMs = found.controlFreshAsOfMs(Math.min(request.version(), found.currentVersion()));
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
         if (slots.length < request.count()) {
             slots = new int[request.count()];
