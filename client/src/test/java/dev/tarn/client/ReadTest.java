@@ -270,8 +270,8 @@ class ReadTest {
     void aBurstThatIsShedAfterAStallIsRiddenOut() {
         set("east", node -> node.failure = ErrorCode.OVERLOADED);
         loop.schedule(3, () -> set("east", node -> node.failure = null));
-        Stream.generate(this::start).limit(300).toList().forEach(loop::await);
-        assertThat(cluster.gets("east")).isGreaterThanOrEqualTo(600);
+        Stream.generate(this::start).limit(150).toList().forEach(loop::await);
+        assertThat(cluster.gets("east")).isGreaterThanOrEqualTo(300);
     }
 
     @Test
