@@ -20,7 +20,7 @@ Prototypes before the design, in million look-ups a second on one thread. They h
 
 We took the first. The product reaches 1.7 at 1 KB, well under its prototype, on a busier machine and not side by side. In a
 profile at 256 B, about three quarters of a look-up went to the stages that wait for memory, and 50 to 100 ns to copying and
-checking. Huge pages for the mapped files are untried, as is a full RocksDB store.
+checking.
 
 ## Choices
 
@@ -44,3 +44,19 @@ checking. Huge pages for the mapped files are untried, as is a full RocksDB stor
   base's slot only after a miss in the stream, and each entry's first line in a pass of its own, brought them level.
 - **Reading a merged segment back to move the index.** A read error half way would have left keys in a segment that the store
   didn't list. The merge now remembers where it put each key.
+
+## RocksDB, side by side
+
+Commit `3dde0a3` has `trials/run EngineTrial`, which puts RocksDB 11.8.1 and our store behind the same network code. RocksDB
+is set up as in Venice: one database for a version, with the stream written into it, and no write-ahead log. It also had no
+compression, Bloom filters, direct buffers, and all data mapped or in the block cache. The figures are in
+[docs/performance-features.md](../docs/performance-features.md#our-store-against-rocksdb).
+
+We kept our store. On the 100-key shapes it is 6 to 8 times as fast as PlainTable, but only 3.7 to 3.9 times once the network's
+cost is added to both, short of the 5 times that we aimed for. Under updates that becomes 7 to 9 times, since a RocksDB
+read must then search the memtable and several levels. Against block-based tables it is 7.5 times. PlainTable checks no
+checksum, so only those could keep our promise about damage. RocksDB wrote fewer bytes for small updates, because its
+memtable absorbs overwrites of popular keys.
+
+A first version of the trial kept 16 requests in flight and sent one for each answer. The client was then the limit, the server
+slept between requests, and waking it hid much of the difference.
