@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -17,6 +18,8 @@ final class Prefetcher {
     private static final int LINE_BYTES = 64;
     /** Held shared from begin to finish, so that no address in a list is unmapped. */
     private static final StampedLock LISTS = new StampedLock();
+    /** The lock lets readers pass a waiting writer, so lists that always overlap would keep it waiting for good. */
+    private static final AtomicInteger CLOSERS = new AtomicInteger();
 
     @SuppressWarnings("restricted")
     private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -31,13 +34,15 @@ final class Prefetcher {
 
     /** Returns once every list that was begun before the call has been loaded. */
     static void awaitLists() {
+        CLOSERS.incrementAndGet();
         LISTS.unlockWrite(LISTS.writeLock());
+        CLOSERS.decrementAndGet();
     }
 
     /** False if a mapping is being closed. Then skip the rest, which costs only time. */
     boolean begin() {
         count = 0;
-        stamp = LISTS.tryReadLock();
+        stamp = CLOSERS.get() == 0 ? LISTS.tryReadLock() : 0;
         return stamp != 0;
     }
 
