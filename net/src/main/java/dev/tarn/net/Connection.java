@@ -41,6 +41,7 @@ final class Connection {
     private final String address;
     private final String clusterId;
     private final @Nullable Tls tls;
+    private final HostNames hostNames;
     private final EventLoop loop;
     private final Queue<Request<?>> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -50,10 +51,11 @@ final class Connection {
     private boolean sweepScheduled;
     private long silentSinceMs = NOT_WAITING;
 
-    Connection(String address, String clusterId, @Nullable Tls tls, EventLoop loop) {
+    Connection(String address, String clusterId, @Nullable Tls tls, HostNames hostNames, EventLoop loop) {
         this.address = address;
         this.clusterId = clusterId;
         this.tls = tls;
+        this.hostNames = hostNames;
         this.loop = loop;
     }
 
@@ -89,6 +91,7 @@ final class Connection {
         ChannelFuture attempt = new Bootstrap()
                 .group(loop)
                 .channel(Sockets.clientChannel())
+                .resolver(hostNames)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
                 .handler(tls == null ? new Replies() : tls.callTo(target, new Replies()))

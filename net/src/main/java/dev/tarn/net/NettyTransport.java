@@ -8,6 +8,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class NettyTransport implements Transport, AutoCloseable {
     private final ClusterConfig cluster;
     private final @Nullable Tls tls;
+    private final HostNames hostNames;
     private final EventLoopGroup eventLoops;
     private final ThreadLoop loop = new ThreadLoop("tarn-loop");
     private final Map<String, Connection> forCalls = new ConcurrentHashMap<>();
     private final Map<String, Connection> forGets = new ConcurrentHashMap<>();
 
     public NettyTransport(ClusterConfig cluster, int threads) {
+        this(cluster, threads, InetAddress::getByName);
+    }
+
+    NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup) {
         this.cluster = cluster;
+        this.hostNames = new HostNames(lookup);
         this.tls = Tls.of(cluster);
         if (tls != null) {
             tls.prepareToCall();
@@ -72,7 +79,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return known != null
                 ? known
                 : connections.computeIfAbsent(
-                        address, key -> new Connection(key, cluster.id(), tls, eventLoops.next()));
+                        address, key -> new Connection(key, cluster.id(), tls, hostNames, eventLoops.next()));
     }
 
     @Override

@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,33 @@ class TransportTest {
     void stop() {
         transport.close();
         server.close();
+    }
+
+    @Test
+    void aSlowNameLookUpHoldsUpNoOtherNode() {
+        CompletableFuture<InetAddress> lookUp = new CompletableFuture<>();
+        try (NettyTransport caller = new NettyTransport(CLUSTER, 1, host -> lookUp.join())) {
+            CompletableFuture<Reply> byName = caller.call("slow.invalid:" + port, Call.getDefaultInstance(), 30_000);
+            assertThat(ask(caller, 7, 30_000))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(7);
+            assertThat(byName).isNotDone();
+
+            lookUp.complete(InetAddress.getLoopbackAddress());
+            assertThat(byName).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void anUnknownNameIsUnavailable() {
+        HostNames.Lookup failing = host -> {
+            throw new UnknownHostException(host);
+        };
+        try (NettyTransport caller = new NettyTransport(CLUSTER, 1, failing)) {
+            TarnException failure = failureOf(caller.call("gone.invalid:" + port, Call.getDefaultInstance(), 30_000));
+            assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(failure).hasMessageEndingWith(": gone.invalid");
+        }
     }
 
     @Test

@@ -1,0 +1,62 @@
+package dev.tarn.net;
+
+import com.google.common.net.InetAddresses;
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Looks host names up off the event loops. Netty's default does it on the loop, where a name server that doesn't
+ * answer would stall the reads of every other connection.
+ */
+final class HostNames extends AddressResolverGroup<InetSocketAddress> {
+    /** A connection has one look-up under way at most, which bounds the threads. */
+    private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("tarn-dns", true));
+
+    private final Lookup lookup;
+
+    /** May block. */
+    interface Lookup {
+        InetAddress addressOf(String host) throws UnknownHostException;
+    }
+
+    HostNames(Lookup lookup) {
+        this.lookup = lookup;
+    }
+
+    @Override
+    protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
+        return new InetNameResolver(loop) {
+            @Override
+            protected void doResolve(String host, Promise<InetAddress> address) {
+                if (InetAddresses.isInetAddress(host)) {
+                    address.setSuccess(InetAddresses.forString(host));
+                } else {
+                    THREADS.execute(() -> lookUp(host, address));
+                }
+            }
+
+            @Override
+            protected void doResolveAll(String host, Promise<List<InetAddress>> addresses) {
+                throw new UnsupportedOperationException("A connection uses one address");
+            }
+        }.asAddressResolver();
+    }
+
+    private void lookUp(String host, Promise<InetAddress> address) {
+        try {
+            address.setSuccess(lookup.addressOf(host));
+        } catch (UnknownHostException e) {
+            address.setFailure(e);
+        }
+    }
+}
