@@ -22,7 +22,8 @@ final class RespDecoder extends ByteToMessageDecoder {
     private static final int MAX_ARGUMENTS = 2 * Limits.KEYS_PER_REQUEST + 2;
     private static final Pattern HTTP_REQUEST = Pattern.compile(" HTTP/[0-9.]+$");
     private static final Pattern WORD =
-            Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'([^']*+)'|([^\\s\"']\\S*+))(?=\\s|$)");
+            Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'((?:\\\\'|[^'])*+)'|([^\\s\"']\\S*+))(?=\\s|$)");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(x\\p{XDigit}{2}|.)");
 
     private final long maxCommandBytes;
     private final Consumer<RedisCommand> commands;
@@ -98,15 +99,32 @@ final class RespDecoder extends ByteToMessageDecoder {
         Matcher word = WORD.matcher(line);
         int end = 0;
         for (; word.find(); end = word.end()) {
-            String text = word.group(1) != null
-                    ? word.group(1).replaceAll("\\\\([\"\\\\])", "$1")
-                    : word.group(word.group(2) != null ? 2 : 3);
-            arguments.add(text.getBytes(ISO_8859_1));
+            arguments.add(unquote(word).getBytes(ISO_8859_1));
         }
         if (arguments.isEmpty() || !line.substring(end).isBlank()) {
             throw invalid("Protocol error: unbalanced quotes in request");
         }
         finish();
+    }
+
+    private static String unquote(Matcher word) {
+        if (word.group(1) != null) {
+            return ESCAPE.matcher(word.group(1))
+                    .replaceAll(escape -> Matcher.quoteReplacement(unescape(escape.group(1))));
+        }
+        return word.group(2) != null ? word.group(2).replace("\\'", "'") : word.group(3);
+    }
+
+    /** What follows a backslash between double quotes, read as Redis reads it. */
+    private static String unescape(String code) {
+        return switch (code) {
+            case "n" -> "\n";
+            case "r" -> "\r";
+            case "t" -> "\t";
+            case "b" -> "\b";
+            case "a" -> "\007";
+            default -> code.length() == 1 ? code : Character.toString(Integer.parseInt(code.substring(1), 16));
+        };
     }
 
     private void finish() {

@@ -51,6 +51,14 @@ class RedisTest {
     }
 
     @Test
+    void inlineCommandsHaveTheEscapesOfRedis() throws IOException {
+        assertThat(gateway.redis("SET blobs:k \"\\xfe\\t$\\\\n\\xz\"\nGET blobs:k\n"))
+                .isEqualTo("+OK $7 \u00fe\t$\\nxz");
+        assertThat(gateway.redis("ECHO 'it\\'s\\n'\n")).isEqualTo("$6 it's\\n");
+        assertThat(gateway.redis("ECHO '" + "a".repeat(60_000) + "'\n")).startsWith("$60000 a");
+    }
+
+    @Test
     void neighbouringReadsShareABatchButNotTheirErrors() throws IOException {
         assertThat(gateway.redis("GET members:1\r\nMGET members:2 members:1\r\nEXISTS members:3\r\n"))
                 .isEqualTo("$-1 *2 $-1 $-1 :0");
