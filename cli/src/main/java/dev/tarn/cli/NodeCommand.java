@@ -5,16 +5,12 @@ import dev.tarn.broker.BrokerNode;
 import dev.tarn.controller.ControllerNode;
 import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Runs one node of the cluster file in the foreground, until a signal stops it. */
@@ -34,11 +30,8 @@ abstract class NodeCommand extends Subcommand {
     @Nullable
     String name;
 
-    @Option(
-            names = "--insecure",
-            description = "Listen beyond loopback without certificates. Whoever can reach the node can read and change"
-                    + " all data.")
-    boolean insecure;
+    @Mixin
+    Exposure exposure = new Exposure();
 
     NodeCommand(Role role) {
         this.role = role;
@@ -51,7 +44,7 @@ abstract class NodeCommand extends Subcommand {
     @Override
     final void run() throws IOException, InterruptedException {
         NodeConfig node = findNode();
-        checkExposure(node);
+        exposure.check(cluster(), node);
         openAllJars();
         exitWithOwner();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
@@ -74,17 +67,6 @@ abstract class NodeCommand extends Subcommand {
             throw wrongUsage(name + " is a " + node.role() + " node; start it with: tarn " + node.role() + " " + name);
         }
         return node;
-    }
-
-    private void checkExposure(NodeConfig node) throws UnknownHostException {
-        if (cluster().security() == null
-                && !insecure
-                && !InetAddress.getByName(node.listen()).isLoopbackAddress()) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    node.name() + " would listen on " + node.listen() + " without TLS or authentication. "
-                            + "Make certificates with `tarn security init`, or start it with --insecure");
-        }
     }
 
     private static void stop(Started started, MonitoringServer monitoring, Logger log) {

@@ -9,7 +9,9 @@ import dev.tarn.bench.RunResult;
 import dev.tarn.bench.SharedRun;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
+import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -126,9 +129,14 @@ abstract class SharedBenchCommand extends Subcommand {
         @Parameters(paramLabel = "NODE", description = "The server's name in the cluster file.")
         private String name;
 
+        @Mixin
+        private Exposure exposure = new Exposure();
+
         @Override
-        void run() throws InterruptedException {
-            try (var echo = EchoServer.start(cluster(), cluster().node(name))) {
+        void run() throws InterruptedException, UnknownHostException {
+            NodeConfig node = cluster().node(name);
+            exposure.check(cluster(), node);
+            try (var echo = EchoServer.start(cluster(), node)) {
                 note("Echoing on port " + echo.port());
                 Thread.currentThread().join();
             }

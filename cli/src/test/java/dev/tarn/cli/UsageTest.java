@@ -2,15 +2,19 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.testing.CommandResult;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageTest {
     @TempDir
@@ -42,6 +46,26 @@ class UsageTest {
         Path missing = dir.resolve("cluster.toml");
         assertThat(run("status", "--cluster", missing.toString()))
                 .isEqualTo(new CommandResult(1, "", "tarn: There is no cluster file at " + missing + "\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"server", "bench echo"})
+    void nothingListensBeyondLoopbackUnasked(String command) throws IOException {
+        // An address that is reserved for documentation, so no machine has it.
+        Path file = Files.writeString(dir.resolve("cluster.toml"), """
+                format = 1
+                id = "plain"
+
+                [[nodes]]
+                name = "s"
+                role = "server"
+                region = "east"
+                host = "192.0.2.1"
+                port = 7400
+                """);
+        CommandResult result = run(ObjectArrays.concat((command + " s --cluster").split(" "), file.toString()));
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("would listen on 192.0.2.1", "--insecure");
     }
 
     @Test
