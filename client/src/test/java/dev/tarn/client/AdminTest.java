@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.VerifyReport.Finding;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Region;
@@ -16,14 +17,14 @@ class AdminTest {
     private static final Quota QUOTA = Quota.newBuilder().setKeysPerSecond(5).build();
 
     private final FakeCluster cluster = new FakeCluster();
-    private final ManualLoop loop = cluster.loop;
+    private final VirtualLoop loop = cluster.loop;
     private final Admin admin = cluster.connect().admin();
 
     @Test
     void triesEachControllerAndReturnsOnceItsOwnStateHasTheChange() {
         cluster.node("east-controller").silent = true;
         cluster.node("central-controller").failure = ErrorCode.OUTCOME_UNKNOWN;
-        loop.await(admin.setQuota("d", QUOTA));
+        cluster.await(admin.setQuota("d", QUOTA));
         assertThat(admin.state().getDatasetsOrThrow("d").getQuota()).isEqualTo(QUOTA);
     }
 
@@ -45,10 +46,10 @@ class AdminTest {
                 state.getRegionsOrThrow("west").toBuilder().clearProgress().build()));
         cluster.activate(2);
         CompletableFuture<?> served = admin.awaitServed("d", 2, Duration.ofMinutes(1));
-        loop.run(5000);
+        loop.runFor(5000);
         assertThat(served).isNotDone();
         cluster.change(state -> state.putRegions("west", Region.getDefaultInstance()));
-        loop.await(served);
+        cluster.await(served);
     }
 
     @Test
@@ -56,7 +57,11 @@ class AdminTest {
         cluster.change(state -> state.putServers(
                 "west-0",
                 state.getServersOrThrow("west-0").toBuilder().setUp(false).build()));
-        assertThat(loop.await(admin.status("d")).partitions().get(0).regions().get("west"))
+        assertThat(cluster.await(admin.status("d"))
+                        .partitions()
+                        .get(0)
+                        .regions()
+                        .get("west"))
                 .isEqualTo(new DatasetStatus.Replicas("west-1", List.of("west-0", "west-1", "west-2")));
     }
 
@@ -64,12 +69,12 @@ class AdminTest {
     void verifyGetsAheadOfWritesSkipsTheDeadAndNamesWhoDiffers() {
         cluster.writeRate = 300;
         cluster.node("central-1").silent = true;
-        VerifyReport clean = loop.await(admin.verify("d"));
+        VerifyReport clean = cluster.await(admin.verify("d"));
         assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of()));
 
         cluster.node("west-3").digest++;
         cluster.node("west-2").failure = ErrorCode.INTERNAL;
-        VerifyReport report = loop.await(admin.verify("d"));
+        VerifyReport report = cluster.await(admin.verify("d"));
         assertThat(report.differing()).hasSize(6).extracting(Finding::server).containsOnly("west-3");
         assertThat(report.unchecked()).hasSize(6).extracting(Finding::server).containsOnly("west-2");
     }

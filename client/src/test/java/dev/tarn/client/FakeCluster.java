@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
@@ -53,7 +54,7 @@ final class FakeCluster implements Transport {
     private static final List<String> REGIONS = List.of("east", "central", "west");
     private static final int SERVERS = 4;
 
-    final ManualLoop loop = new ManualLoop();
+    final VirtualLoop loop = new VirtualLoop();
     final MemoryConnection log = new MemoryLog(loop).connect();
     final List<Command> commands = new ArrayList<>();
     /** How far each stream moves between a report of its position and a call for its digest. */
@@ -89,6 +90,11 @@ final class FakeCluster implements Transport {
         loop.repeat(100, () -> feed.freshness().advanceTo(loop.nowMs()));
     }
 
+    <T> T await(CompletableFuture<T> future) {
+        loop.runUntilDone(300_000, future);
+        return TarnClient.await(future);
+    }
+
     private String add(String name, Role role, String region) {
         NodeConfig config = new NodeConfig(name, role, region, name, name, name, 1, name);
         configs.add(config);
@@ -113,7 +119,7 @@ final class FakeCluster implements Transport {
             }
             dataset.putPlacements(region, placement.build());
         }
-        loop.await(log.create(Topic.stream(id), PARTITIONS));
+        await(log.create(Topic.stream(id), PARTITIONS));
         change(state -> state.putDatasets(spec.getName(), dataset.build()));
     }
 
@@ -133,7 +139,7 @@ final class FakeCluster implements Transport {
     }
 
     TarnClient connect() {
-        return loop.await(TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(1))
+        return await(TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(1))
                 .connected());
     }
 
@@ -153,7 +159,7 @@ final class FakeCluster implements Transport {
     }
 
     void assertFails(CompletableFuture<?> future, ErrorCode code) {
-        assertThatThrownBy(() -> loop.await(future))
+        assertThatThrownBy(() -> await(future))
                 .isInstanceOfSatisfying(
                         TarnException.class,
                         e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code));

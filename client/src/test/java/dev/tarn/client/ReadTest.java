@@ -4,6 +4,7 @@ import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -22,7 +23,7 @@ class ReadTest {
     private static final List<byte[]> KEYS = keys(50);
 
     private final FakeCluster cluster = new FakeCluster();
-    private final ManualLoop loop = cluster.loop;
+    private final VirtualLoop loop = cluster.loop;
     private final TarnClient client = cluster.connect();
     private final Session session = new Session();
 
@@ -32,7 +33,7 @@ class ReadTest {
 
     /** Checks that each value is its key's, at the result's version. */
     private ReadResult<byte[]> read() {
-        ReadResult<byte[]> result = loop.await(start());
+        ReadResult<byte[]> result = cluster.await(start());
         assertThat(result.values().stream().map(value -> new String(value, UTF_8)))
                 .containsExactlyElementsOf(IntStream.range(0, KEYS.size())
                         .mapToObj(i -> "k" + i + "@" + result.version())
@@ -67,8 +68,8 @@ class ReadTest {
     @Test
     void tellsAbsentFromEmpty() {
         set("", node -> node.values = (key, version) -> key.equals("k0") ? null : new byte[0]);
-        assertThat(loop.await(start()).values().subList(0, 2)).containsExactly(null, new byte[0]);
-        assertThat(loop.await(client.raw("d").getAllAsync(List.of(), ReadOptions.DEFAULT))
+        assertThat(cluster.await(start()).values().subList(0, 2)).containsExactly(null, new byte[0]);
+        assertThat(cluster.await(client.raw("d").getAllAsync(List.of(), ReadOptions.DEFAULT))
                         .values())
                 .isEmpty();
     }
@@ -100,7 +101,7 @@ class ReadTest {
             victim.failure = null;
             victim.serving = true;
             // Until the calls that it dropped time out, they count as its load.
-            loop.run(ReadOptions.DEFAULT.timeout().toMillis());
+            loop.runFor(ReadOptions.DEFAULT.timeout().toMillis());
             victim.gets = 0;
             latencies(100);
             assertThat(victim.gets).isPositive();
@@ -114,14 +115,14 @@ class ReadTest {
         List<CompletableFuture<?>> reads = IntStream.range(0, 1000)
                 .<CompletableFuture<?>>mapToObj(i -> start())
                 .toList();
-        reads.forEach(loop::await);
+        reads.forEach(cluster::await);
         assertThat(cluster.gets("")).isBetween(2001, 2000 + 2 * 300);
 
         set("east", node -> node.silent = true);
         reads = IntStream.range(0, 1000)
                 .<CompletableFuture<?>>mapToObj(i -> start())
                 .toList();
-        reads.forEach(loop::await);
+        reads.forEach(cluster::await);
     }
 
     @Test
@@ -134,11 +135,11 @@ class ReadTest {
 
     @Test
     void followsDrainsAndStillReadsADrainedRegionWhenCutOff() {
-        loop.await(client.admin().setServerDrained("east-0", true));
+        cluster.await(client.admin().setServerDrained("east-0", true));
         latencies(50);
         assertThat(cluster.gets("east-0")).isZero();
 
-        loop.await(client.admin().setRegionDrained("east", true));
+        cluster.await(client.admin().setRegionDrained("east", true));
         int local = cluster.gets("east");
         latencies(50);
         assertThat(cluster.gets("east")).isEqualTo(local);
@@ -146,7 +147,7 @@ class ReadTest {
         set("central", node -> node.silent = true);
         set("west", node -> node.silent = true);
         assertThat(latencies(50).get(49)).isLessThan(1000);
-        loop.run(2000);
+        loop.runFor(2000);
         assertThat(latencies(50).get(45)).isEqualTo(1);
     }
 
@@ -162,7 +163,7 @@ class ReadTest {
         cluster.node("east-2").lagMs = 60_000;
         for (int i = 0; i < 50; i++) {
             assertThat(read().lagMs()).isLessThan(5_000);
-            loop.run(500);
+            loop.runFor(500);
         }
         set("east", node -> node.lagMs = 60_000);
         assertThat(read().lagMs()).isGreaterThanOrEqualTo(60_000);
@@ -173,11 +174,11 @@ class ReadTest {
         read();
         set("", node -> node.silent = true);
         start();
-        loop.run(5_000);
+        loop.runFor(5_000);
         long before = cluster.gets("");
         for (int i = 0; i < 500; i++) {
             start();
-            loop.run(10);
+            loop.runFor(10);
         }
         assertThat(cluster.gets("") - before).isLessThan(2_000);
 
@@ -201,7 +202,7 @@ class ReadTest {
             node.knownVersion = 2;
             node.newestHeldVersion = 1;
         });
-        loop.run(30_000);
+        loop.runFor(30_000);
         ReadResult<byte[]> old = read();
         assertThat(old.version()).isEqualTo(1);
         assertThat(old.lagMs()).isBetween(30_000L, 32_000L);
@@ -285,7 +286,7 @@ class ReadTest {
     void findsADatasetThatWasJustCreatedOrReplaced() {
         cluster.assertFails(client.raw("new").getAllAsync(KEYS, ReadOptions.DEFAULT), ErrorCode.NOT_FOUND);
         cluster.putDataset(2, DatasetSpec.newBuilder().setName("new"));
-        assertThat(loop.await(client.raw("new").getAllAsync(KEYS, ReadOptions.DEFAULT))
+        assertThat(cluster.await(client.raw("new").getAllAsync(KEYS, ReadOptions.DEFAULT))
                         .dataset()
                         .getId())
                 .isEqualTo(2);
@@ -300,7 +301,7 @@ class ReadTest {
     void startsWithAllControllersAndSomeServersDown() {
         set("controller", node -> node.silent = true);
         set("east", node -> node.failure = ErrorCode.UNAVAILABLE);
-        assertThat(loop.await(cluster.connect().raw("d").getAllAsync(KEYS, ReadOptions.DEFAULT))
+        assertThat(cluster.await(cluster.connect().raw("d").getAllAsync(KEYS, ReadOptions.DEFAULT))
                         .version())
                 .isEqualTo(1);
     }
@@ -321,7 +322,7 @@ class ReadTest {
         set("", node -> node.silent = true);
         cluster.assertFails(start(), ErrorCode.UNAVAILABLE);
         CompletableFuture<?> waiting = start();
-        loop.run(100);
+        loop.runFor(100);
         CompletableFuture<?> fresh = start();
         client.close();
         assertThat(List.of(waiting, fresh, start())).allMatch(CompletableFuture::isCompletedExceptionally);

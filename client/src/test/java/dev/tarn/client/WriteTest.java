@@ -8,6 +8,7 @@ import dev.tarn.client.WriteResult.Outcome;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection.Fault;
+import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FieldUpdates;
@@ -44,7 +45,7 @@ class WriteTest {
             .endRecord();
 
     private final FakeCluster cluster = new FakeCluster();
-    private final ManualLoop loop = cluster.loop;
+    private final VirtualLoop loop = cluster.loop;
     private final TarnClient client = cluster.connect();
     private final RawDataset bytes = client.raw("d");
     private final RecordDataset records = client.records("r");
@@ -54,12 +55,12 @@ class WriteTest {
     }
 
     private long logged(long datasetId) {
-        return loop.await(cluster.log.endOffsets(Topic.stream(datasetId), FakeCluster.PARTITIONS))
+        return cluster.await(cluster.log.endOffsets(Topic.stream(datasetId), FakeCluster.PARTITIONS))
                 .get(PARTITION);
     }
 
     private StreamRecord record(long datasetId, long offset) throws InvalidProtocolBufferException {
-        return StreamRecord.parseFrom(loop.await(cluster.log
+        return StreamRecord.parseFrom(cluster.await(cluster.log
                         .open(Topic.stream(datasetId), PARTITION, offset, LogRecord.NO_EPOCH)
                         .next())
                 .get(0)
@@ -67,7 +68,7 @@ class WriteTest {
     }
 
     private void assertRefused(CompletableFuture<WriteResult> write, ErrorCode code) {
-        WriteResult result = loop.await(write);
+        WriteResult result = cluster.await(write);
         assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
         assertThat(result.failure().code()).as(result.failure().getMessage()).isEqualTo(code);
     }
@@ -77,9 +78,9 @@ class WriteTest {
         List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             writes.add(bytes.writeAsync(List.of(Write.put(KEY, new byte[] {(byte) i}))));
-            loop.run(i % 10 == 0 ? 1 : 0);
+            loop.runFor(i % 10 == 0 ? 1 : 0);
         }
-        writes.forEach(write -> loop.await(write).requireSaved());
+        writes.forEach(write -> cluster.await(write).requireSaved());
         for (int i = 0; i < 100; i++) {
             assertThat(record(1, i).getPut().byteAt(0)).isEqualTo((byte) i);
         }
@@ -104,7 +105,7 @@ class WriteTest {
     @Test
     void aLostAcknowledgementIsUnknownAndIsNotSentAgain() {
         cluster.log.setFault(Fault.REPLIES_LOST);
-        WriteResult result = loop.await(bytes.writeAsync(List.of(PUT)));
+        WriteResult result = cluster.await(bytes.writeAsync(List.of(PUT)));
         assertThat(result.outcome()).isEqualTo(Outcome.UNKNOWN);
         cluster.log.setFault(Fault.NONE);
         assertThat(logged(1)).isEqualTo(1);
@@ -122,19 +123,19 @@ class WriteTest {
         cluster.nodes("controller").forEach(node -> node.silent = true);
         assertRefused(bytes.writeAsync(List.of(PUT)), ErrorCode.UNAVAILABLE);
         cluster.changeDataset("d", dataset -> dataset.setStreamed(true));
-        loop.run(10);
-        loop.await(bytes.writeAsync(List.of(PUT))).requireSaved();
+        loop.runFor(10);
+        cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
     }
 
     @Test
     void aSessionReadsItsOwnWrites() {
         Session session = new Session();
-        loop.await(bytes.writeAsync(List.of(PUT), session)).requireSaved();
+        cluster.await(bytes.writeAsync(List.of(PUT), session)).requireSaved();
         CompletableFuture<?> read = bytes.getAsync(KEY, ReadOptions.in(session));
-        loop.run(1000);
+        loop.runFor(1000);
         assertThat(read).isNotDone();
         cluster.nodes("east").forEach(node -> node.position = 1);
-        loop.await(read);
+        cluster.await(read);
     }
 
     @Test
@@ -144,7 +145,7 @@ class WriteTest {
                 .set("count", 3)
                 .set("city", "Oslo")
                 .build();
-        WriteResult result = loop.await(records.writeAsync(List.of(RecordWrite.put(row))));
+        WriteResult result = cluster.await(records.writeAsync(List.of(RecordWrite.put(row))));
         result.requireSaved();
         StreamRecord saved = record(2, 0);
         String registered = client.admin().state().getDatasetsOrThrow("r").getSchemas(1);
@@ -153,11 +154,12 @@ class WriteTest {
         cluster.nodes("")
                 .forEach(node -> node.values =
                         (key, version) -> key.equals("17") ? saved.getPut().toByteArray() : null);
-        List<GenericRecord> values = loop.await(records.getAllAsync(List.of("17", 18), ReadOptions.DEFAULT))
+        List<GenericRecord> values = cluster.await(records.getAllAsync(List.of("17", 18), ReadOptions.DEFAULT))
                 .values();
         assertThat(values.get(0).get("city")).hasToString("Oslo");
         assertThat(values.get(1)).isNull();
-        assertThat(loop.await(records.as(OLD).getAsync(17, ReadOptions.DEFAULT)).value())
+        assertThat(cluster.await(records.as(OLD).getAsync(17, ReadOptions.DEFAULT))
+                        .value())
                 .hasToString("{\"count\": 3}");
         cluster.assertFails(records.select("town").getAsync(17, ReadOptions.DEFAULT), ErrorCode.INVALID);
     }
@@ -173,7 +175,8 @@ class WriteTest {
                 .set("id", 17L)
                 .set("count", true)
                 .build();
-        assertThat(loop.await(records.writeAsync(List.of(RecordWrite.put(row)))).failure())
+        assertThat(cluster.await(records.writeAsync(List.of(RecordWrite.put(row))))
+                        .failure())
                 .hasMessageContaining("count");
         assertThat(cluster.commands).isEmpty();
     }
@@ -182,7 +185,7 @@ class WriteTest {
     void aReadWaitsForASchemaThatAValueNames() {
         cluster.nodes("").forEach(node -> node.values = (key, version) -> new byte[] {2, 6, 0});
         loop.schedule(300, () -> cluster.changeDataset("r", dataset -> dataset.addSchemas(NEW.toString())));
-        assertThat(loop.await(records.getAsync(17, ReadOptions.DEFAULT)).value())
+        assertThat(cluster.await(records.getAsync(17, ReadOptions.DEFAULT)).value())
                 .hasToString("{\"count\": 3, \"city\": null}");
     }
 }

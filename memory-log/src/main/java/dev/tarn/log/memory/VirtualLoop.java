@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** A loop whose time passes only when a test says so. */
@@ -28,7 +29,7 @@ public final class VirtualLoop implements Loop {
 
     @Override
     public Timer schedule(long delayMs, Runnable run) {
-        Task task = new Task(nowMs + delayMs, scheduled++, run);
+        Task task = new Task(nowMs + Math.max(0, delayMs), scheduled++, run);
         tasks.add(task);
         return () -> tasks.remove(task);
     }
@@ -36,12 +37,27 @@ public final class VirtualLoop implements Loop {
     public void runFor(long durationMs) {
         long endMs = nowMs + durationMs;
         while (!tasks.isEmpty() && tasks.first().dueMs() <= endMs) {
-            Task task = tasks.first();
-            tasks.remove(task);
-            nowMs = task.dueMs();
-            task.run().run();
+            runNext();
         }
         nowMs = endMs;
+    }
+
+    /** Stops right after the task that completes the future. */
+    public void runUntilDone(long limitMs, Future<?> future) {
+        long endMs = nowMs + limitMs;
+        while (!future.isDone()) {
+            if (tasks.isEmpty() || tasks.first().dueMs() > endMs) {
+                throw new AssertionError("The future didn't complete within " + limitMs + " ms");
+            }
+            runNext();
+        }
+    }
+
+    private void runNext() {
+        Task task = tasks.first();
+        tasks.remove(task);
+        nowMs = task.dueMs();
+        task.run().run();
     }
 
     public void runUntil(long limitMs, BooleanSupplier condition) {
