@@ -18,9 +18,9 @@ final class RateSearch {
     private static final int TRIAL_SECONDS = 2;
     private static final int CHANCES = 3;
     private static final double GROWTH = 1.5;
-    private static final double PRECISION = 1.06;
-    private static final double STEP_DOWN = 0.95;
-    private static final int MAX_STEPS_DOWN = 12;
+    private static final double PRECISION = 1.07;
+    private static final double STEP_DOWN = 0.93;
+    private static final int MAX_STEPS_DOWN = 16;
 
     private final Workload workload;
     private final Target target;
@@ -36,10 +36,12 @@ final class RateSearch {
     WindowReport peak(double startRate) {
         progress.accept(WindowReport.HEADING);
         // Gently, since a server's compiler shares its one core.
-        for (double rate = startRate / 2; rate <= startRate * 2; rate *= 2) {
-            trial(rate, WARMUP_SECONDS);
+        double good = startRate / 2;
+        for (double rate = good; rate <= startRate * 2; rate *= 2) {
+            if (holds(trial(rate, WARMUP_SECONDS))) {
+                good = rate;
+            }
         }
-        double good = startRate;
         while (holdsOnce(good * GROWTH)) {
             good *= GROWTH;
         }
