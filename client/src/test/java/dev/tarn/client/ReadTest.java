@@ -271,7 +271,7 @@ class ReadTest {
     void aBurstThatIsShedAfterAStallIsRiddenOut() {
         set("east", node -> node.failure = ErrorCode.OVERLOADED);
         loop.schedule(3, () -> set("east", node -> node.failure = null));
-        Stream.generate(this::start).limit(150).toList().forEach(loop::await);
+        Stream.generate(this::start).limit(150).toList().forEach(cluster::await);
         assertThat(cluster.gets("east")).isGreaterThanOrEqualTo(300);
     }
 
