@@ -12,18 +12,10 @@ import java.util.List;
 public record NodeOptions(List<String> jvmFlags, List<String> wrapper) {
     public static final NodeOptions DEFAULT = new NodeOptions(List.of(), List.of());
 
-    public NodeOptions withJvmFlags(String... flags) {
-        return new NodeOptions(concat(jvmFlags, flags), wrapper);
-    }
-
     /** Pins the process to a list of CPUs such as {@code 0,4-5}. Linux only. */
     public NodeOptions pinnedTo(String cpus) {
-        return new NodeOptions(jvmFlags, concat(wrapper, "taskset", "-c", cpus));
-    }
-
-    private static List<String> concat(List<String> first, String... more) {
-        List<String> all = new ArrayList<>(first);
-        all.addAll(List.of(more));
-        return List.copyOf(all);
+        List<String> pinned = new ArrayList<>(wrapper);
+        pinned.addAll(List.of("taskset", "-c", cpus));
+        return new NodeOptions(jvmFlags, List.copyOf(pinned));
     }
 }
