@@ -85,8 +85,10 @@ class SecurityIT {
                     .getId();
             otherId = TarnClient.await(admin.admin().createDataset(spec("other"), null))
                     .getId();
-            await().atMost(PATIENCE).until(() -> admin.raw(ADS).put(KEY, KEY).saved());
-            admin.raw("other").put(KEY, KEY).requireSaved();
+            await().atMost(PATIENCE)
+                    .ignoreExceptionsInstanceOf(TarnException.class)
+                    .untilAsserted(() -> admin.raw(ADS).put(KEY, KEY));
+            admin.raw("other").put(KEY, KEY);
         }
     }
 
@@ -270,7 +272,7 @@ class SecurityIT {
                     .containsExactly(401, 200);
 
             byte[] later = "later".getBytes(UTF_8);
-            writer.raw(ADS).put(later, later).requireSaved();
+            writer.raw(ADS).put(later, later);
             await().atMost(PATIENCE).until(() -> reader.raw(ADS).get(later).value() != null);
             stop.set(true);
             reading.join();

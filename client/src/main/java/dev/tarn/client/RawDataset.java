@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A dataset's keys and values as bytes: the way to use a dataset of opaque bytes, and the stored form of a dataset of
- * records. Reads fail with a TarnException; writes report theirs in the result. Don't change a key's array while a
- * read of it is under way.
+ * records. A blocking write throws unless all of it is saved; an async one reports its outcome in the result. Don't
+ * change a key's array while a read of it is under way.
  */
 public final class RawDataset {
     private final String name;
@@ -60,16 +60,16 @@ public final class RawDataset {
         return reader.read(name, keys, view, options);
     }
 
-    public WriteResult put(byte[] key, byte[] value) {
-        return write(List.of(Write.put(key, value)));
+    public void put(byte[] key, byte[] value) {
+        write(List.of(Write.put(key, value)));
     }
 
-    public WriteResult delete(byte[] key) {
-        return write(List.of(Write.delete(key)));
+    public void delete(byte[] key) {
+        write(List.of(Write.delete(key)));
     }
 
-    public WriteResult write(List<Write> writes) {
-        return await(writeAsync(writes));
+    public void write(List<Write> writes) {
+        await(writeAsync(writes)).requireSaved();
     }
 
     /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dataset of Avro records. A key is its column's Java value or text, or a List of those for a composite key. A value
  * is the row without its key columns, under the dataset's newest schema unless {@link #as} or {@link #select} says
- * otherwise. Reads fail with a TarnException; writes report theirs in the result.
+ * otherwise. A blocking write throws unless all of it is saved; an async one reports its outcome in the result.
  */
 public final class RecordDataset {
     private final String name;
@@ -117,25 +117,25 @@ public final class RecordDataset {
     }
 
     /** See {@link RecordWrite#put(GenericRecord)}. */
-    public WriteResult put(GenericRecord row) {
-        return write(List.of(RecordWrite.put(row)));
+    public void put(GenericRecord row) {
+        write(List.of(RecordWrite.put(row)));
     }
 
-    public WriteResult put(Object key, Map<String, ?> fields) {
-        return write(List.of(RecordWrite.put(key, fields)));
+    public void put(Object key, Map<String, ?> fields) {
+        write(List.of(RecordWrite.put(key, fields)));
     }
 
     /** Replaces these fields, and keeps the others. */
-    public WriteResult set(Object key, Map<String, ?> fields) {
-        return write(List.of(RecordWrite.set(key, fields)));
+    public void set(Object key, Map<String, ?> fields) {
+        write(List.of(RecordWrite.set(key, fields)));
     }
 
-    public WriteResult delete(Object key) {
-        return write(List.of(RecordWrite.delete(key)));
+    public void delete(Object key) {
+        write(List.of(RecordWrite.delete(key)));
     }
 
-    public WriteResult write(List<RecordWrite> writes) {
-        return await(writeAsync(writes));
+    public void write(List<RecordWrite> writes) {
+        await(writeAsync(writes)).requireSaved();
     }
 
     /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */

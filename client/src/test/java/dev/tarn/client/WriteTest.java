@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.WriteResult.Outcome;
@@ -100,6 +101,13 @@ class WriteTest {
         assertRefused(client.raw("missing").writeAsync(List.of(PUT)), ErrorCode.NOT_FOUND);
         assertThat(logged(1) + logged(2)).isZero();
         assertThat(cluster.commands).isEmpty();
+    }
+
+    @Test
+    void aBlockingWriteThrowsUnlessItIsSaved() {
+        client.close();
+        assertThatThrownBy(() -> bytes.put(KEY, KEY)).hasMessage("The client is closed");
+        assertThatThrownBy(() -> records.delete(17)).hasMessage("The client is closed");
     }
 
     @Test
