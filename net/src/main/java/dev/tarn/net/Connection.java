@@ -116,6 +116,11 @@ final class Connection {
         if (outbox.isEmpty()) {
             return;
         }
+        // A channel that has just closed also counts as full.
+        if (!channel.isActive()) {
+            failUnsent(unavailable("the connection was closed"));
+            return;
+        }
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             failUnsent(new TarnException(ErrorCode.OVERLOADED, address + " is not taking requests fast enough"));
             return;
