@@ -1,5 +1,6 @@
 package dev.tarn.verify.chaos.load;
 
+import com.google.errorprone.annotations.FormatMethod;
 import static dev.tarn.local.Layout.REGIONS;
 
 import com.google.errorprone.annotations.FormatMethod;
