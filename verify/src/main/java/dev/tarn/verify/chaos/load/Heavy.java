@@ -1,6 +1,5 @@
 package dev.tarn.verify.chaos.load;
 
-import com.google.errorprone.annotations.FormatMethod;
 import static dev.tarn.local.Layout.REGIONS;
 
 import com.google.errorprone.annotations.FormatMethod;

@@ -10,6 +10,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
 import dev.tarn.verify.chaos.bed.Tools;
+import dev.tarn.verify.history.Promise;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -58,7 +59,8 @@ final class Overload {
         try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
                 Heavy quiet = new Heavy(run, "quiet", data, 1)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
-            pin(run, String.valueOf(cores - 1));
+            run.excuse(Promise.SERVED, Heavy.REGION);
+            pin(run, String.valueOf(cores / 2));
             WindowReport peak = findPeak(run, loud, data);
             withoutQuota(run, loud, peak);
             withQuota(run, loud, quiet, peak);
