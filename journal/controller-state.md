@@ -75,3 +75,24 @@ includes encoding the reports and replies, but no sockets and no Kafka.
 | The state, with one region placed | 313 KB |
 
 An idle cluster of three regions appends six records a second. A snapshot follows every 4,096 records.
+
+## At 1,500 servers a region
+
+`tarn bench control` found what the run in virtual time could not. The figures here are from a machine with a load
+average of 60 to 170, so they show direction only.
+
+| Problem | How it showed | Change |
+|---|---|---|
+| A plan was one record for each dataset, and folding any record copies the map of 4,500 servers | Placing 201 datasets never finished; in a later profile, that copy led both CPU and allocation | One record for each plan |
+| Each death was planned at once, and each plan woke every server | A start flapped for 51 s and 958 records | Plans keep a distance. The next start took 2.5 s and 45 records, at a lower load |
+| A client rebuilt a dataset's whole route for any change, under the lock that reads take | 56 ms a change | Unchanged partitions are reused: 5 ms |
+
+Three more were changed on arithmetic alone. A controller would have sent 3 MB to each of 1,500 servers, which takes 36 s
+at 1 Gbit/s against a timeout of 1.5 s; so 40 relays hand the state on, and large answers are rationed. Compression was the
+other option, and would gain little on checksums and offsets. Every server compressed and saved the state twice a second
+during any change. And every server reported after every change, though only commands and activations are waited for.
+
+A wrong guess: spreading the fallback peers, so that each server asked its own neighbours. The simulation showed servers
+that stayed stale after the controllers were back, probably by following each other in chains. All ask in one order again.
+
+Still open: a start of all servers with no saved state flaps for a while, and the fold's copy of the server map remains.
