@@ -30,9 +30,7 @@ public final class UpdateCodec {
 
     /** Values may be Avro's generic data, plain Java values or JSON nodes. */
     public FieldUpdates fromJava(Map<String, ?> fields) {
-        if (fields.isEmpty()) {
-            throw new Misfit("An update must set at least one field");
-        }
+        requireSome(fields);
         int id = schemas.newestWith(fields.keySet());
         FieldUpdates.Builder builder = FieldUpdates.newBuilder().setSchemaId(id);
         for (Map.Entry<String, ?> field : fields.entrySet()) {
@@ -68,9 +66,16 @@ public final class UpdateCodec {
     /** Throws unless each field is in the schema that the update names, and has a value of its type. */
     public void validate(FieldUpdates updates) {
         schemas.value(updates.getSchemaId());
+        requireSome(updates.getFieldsMap());
         updates.getFieldsMap()
                 .forEach((name, bytes) -> Validator.checkToEnd(
                         schemas.field(updates.getSchemaId(), name).schema(), new Cursor(bytes.asReadOnlyByteBuffer())));
+    }
+
+    private static void requireSome(Map<String, ?> fields) {
+        if (fields.isEmpty()) {
+            throw new Misfit("An update must set at least one field");
+        }
     }
 
     /**

@@ -120,6 +120,7 @@ class EvolutionTest {
         UpdateCodec updates = codec(FIRST).updates();
         FieldUpdates good = updates.fromJson(json("{'n':1}"));
         updates.validate(good);
+        assertRefused(() -> updates.validate(good.toBuilder().clearFields().build()), "at least one field");
         assertRefused(
                 () -> updates.validate(
                         good.toBuilder().putFields("n", ByteString.EMPTY).build()),

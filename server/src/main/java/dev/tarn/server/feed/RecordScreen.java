@@ -79,7 +79,6 @@ final class RecordScreen {
         if (record.hasPut()) {
             codec.values().validate(record.getPut().asReadOnlyByteBuffer());
         } else {
-            require(record.getSet().getFieldsCount() > 0, "sets no field");
             codec.updates().validate(record.getSet());
         }
         return Optional.of(record);
