@@ -221,7 +221,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <!-- Each JVM has a cluster of its own. In this order the longest class, ChaosIT, starts among the first. -->
+            <!-- Each JVM has a cluster of its own. -->
             <forkCount>0.125C</forkCount>
             <runOrder>alphabetical</runOrder>
             <environmentVariables>

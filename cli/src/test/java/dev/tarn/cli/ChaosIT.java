@@ -16,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** The short form of every scenario, on as many clusters side by side as the machine can carry. */
 @EnabledOnOs(OS.LINUX)
+@Tag("alone") // After the other classes: its bounds in time, and Served, hold only for nodes that get a core.
 class ChaosIT {
     private static final int CORES_PER_CLUSTER = 8;
     private static final int MOST_CLUSTERS = 4;
