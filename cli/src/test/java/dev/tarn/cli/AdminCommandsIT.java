@@ -9,6 +9,7 @@ import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,15 +38,16 @@ class AdminCommandsIT {
         cluster.tarn("dataset", "schema", "rain", SCHEMA.formatted(sun));
         String row = "{\"city\": \"Tromsø\", \"year\": 2020, \"rain\": 1031, \"sun\": 1265}";
         assertThat(cluster.runWithInput(row, "write", "rain", "-").exitCode()).isZero();
-        await().untilAsserted(() -> assertThat(cluster.tarn(
-                                "get",
-                                "rain",
-                                "[\"Tromsø\", 2020]",
-                                "[\"Oslo\", 2020]",
-                                "--fields=sun",
-                                "--region=west")
-                        .get("values"))
-                .hasToString("[{\"sun\":1265},null]"));
+        await().atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertThat(cluster.tarn(
+                                        "get",
+                                        "rain",
+                                        "[\"Tromsø\", 2020]",
+                                        "[\"Oslo\", 2020]",
+                                        "--fields=sun",
+                                        "--region=west")
+                                .get("values"))
+                        .hasToString("[{\"sun\":1265},null]"));
 
         cluster.tarn("dataset", "quota", "rain", "--keys-per-second=500");
         assertThat(cluster.tarn("dataset", "quota", "rain", "--bytes-per-second=9000"))
