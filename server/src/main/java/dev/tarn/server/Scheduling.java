@@ -4,14 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +20,7 @@ final class Scheduling {
     private static final int THIS_THREAD = 0;
     private static final int SCHED_IDLE = 5;
     private static final int POLICY_AT = 4;
+    private static final int NICE_AT = 16;
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int RUNTIME_AT = 24;
     /** The number of sched_setattr, for which older C libraries have no function. That of sched_getattr follows it. */
@@ -45,21 +42,16 @@ final class Scheduling {
         }
     }
 
-    /** Whatever its priority, the optimising compiler would now and then hold a lone core for a whole timer tick. */
-    static void compileOnlyWhenIdle() {
-        if (SET_ATTRIBUTES == null) {
-            return;
-        }
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
-                    int id = Integer.parseInt(thread.getFileName().toString());
-                    change(id, attributes -> attributes.set(JAVA_INT, POLICY_AT, SCHED_IDLE));
-                }
-            }
-        } catch (IOException _) {
-            // A thread ended meanwhile.
-        }
+    static boolean isSupported() {
+        return SET_ATTRIBUTES != null;
+    }
+
+    static void runOnlyWhenIdle(int thread) {
+        change(thread, attributes -> attributes.set(JAVA_INT, POLICY_AT, SCHED_IDLE));
+    }
+
+    static void setNice(int thread, int nice) {
+        change(thread, attributes -> attributes.set(JAVA_INT, NICE_AT, nice));
     }
 
     private static void change(int thread, Consumer<MemorySegment> edit) {

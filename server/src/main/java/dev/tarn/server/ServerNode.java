@@ -8,6 +8,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.get.GetService;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Resources;
@@ -46,12 +47,10 @@ public final class ServerNode implements AutoCloseable {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
+        GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, reads, catalog::nameOf)));
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf)));
         parts.register(listener::close);
-        if (Runtime.getRuntime().availableProcessors() == 1) {
-            Scheduling.compileOnlyWhenIdle();
-        }
     }
 
     public static ServerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 final class RateSearch {
     private static final double P99_LIMIT_MS = 5;
     private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final int WARMUP_SECONDS = 9;
+    private static final int WARMUP_SECONDS = 7;
     private static final int TRIAL_SECONDS = 2;
     private static final int CHANCES = 3;
     private static final double GROWTH = 1.5;
@@ -36,7 +36,7 @@ final class RateSearch {
     WindowReport peak(double startRate) {
         progress.accept(WindowReport.HEADING);
         // Gently, since a server's compiler shares its one core.
-        double good = startRate / 2;
+        double good = startRate / 4;
         for (double rate = good; rate <= startRate * 2; rate *= 2) {
             if (holds(trial(rate, WARMUP_SECONDS))) {
                 good = rate;

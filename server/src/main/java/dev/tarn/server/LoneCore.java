@@ -1,0 +1,103 @@
+package dev.tarn.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.protocol.get.GetService;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a server's only core in small pieces. Left alone, Linux lets another thread keep it for a whole timer tick,
+ * which is most of a read's 5 ms.
+ *
+ * <p>The feed's threads get a lower priority, which spreads their bursts out. The optimising compiler runs only while
+ * nothing else wants to, so that a read displaces it at once. That alone would leave a busy server in slow code for
+ * ever, so while the compiler has work, reads pause briefly for it every millisecond.
+ */
+final class LoneCore implements GetService {
+    private static final Pattern FEED_THREAD = Pattern.compile("tarn-(server|live|log|caller)|kafka-");
+    private static final int FEED_NICE = 7;
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+    private static final int WATCHES_PER_SCAN = 20;
+    private static final long READS_TURN_NANOS = 1_000_000;
+    private static final long COMPILER_TURN_NANOS = 150_000;
+
+    private final GetService reads;
+    private volatile boolean compilerHasWork;
+    /** A lone core has one network thread, and only that touches this. */
+    private long turnStartNanos;
+
+    // Only the watcher touches these.
+    private final Set<Path> known = new HashSet<>();
+    private @Nullable Path compiler;
+
+    private LoneCore(GetService reads) {
+        this.reads = reads;
+    }
+
+    /** The reads as they are, unless the process has one core. */
+    static GetService share(GetService reads) {
+        if (Runtime.getRuntime().availableProcessors() > 1 || !Scheduling.isSupported()) {
+            return reads;
+        }
+        LoneCore core = new LoneCore(reads);
+        Thread.ofPlatform().daemon().name("tarn-core-watch").start(core::watch);
+        return core;
+    }
+
+    @Override
+    public void serve(ByteBuf request, Exchange exchange) {
+        if (compilerHasWork && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
+            LockSupport.parkNanos(COMPILER_TURN_NANOS);
+            turnStartNanos = System.nanoTime();
+        }
+        reads.serve(request, exchange);
+    }
+
+    private void watch() {
+        for (long round = 0; ; round++) {
+            try {
+                if (round % WATCHES_PER_SCAN == 0) {
+                    rankNewThreads();
+                }
+                compilerHasWork = compiler != null
+                        && Files.readString(compiler.resolve("stat")).contains(") R ");
+            } catch (IOException _) {
+                // A thread ended meanwhile.
+            }
+            Uninterruptibles.sleepUninterruptibly(WATCH_PERIOD);
+        }
+    }
+
+    private void rankNewThreads() throws IOException {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            Set<Path> alive = new HashSet<>();
+            for (Path thread : threads) {
+                alive.add(thread);
+                if (known.add(thread)) {
+                    rank(thread);
+                }
+            }
+            known.retainAll(alive);
+        }
+    }
+
+    private void rank(Path thread) throws IOException {
+        String name = Files.readString(thread.resolve("comm"));
+        int id = Integer.parseInt(String.valueOf(thread.getFileName()));
+        if (name.startsWith("C2 Compiler")) {
+            compiler = thread;
+            Scheduling.runOnlyWhenIdle(id);
+        } else if (FEED_THREAD.matcher(name).lookingAt()) {
+            Scheduling.setNice(id, FEED_NICE);
+        }
+    }
+}
