@@ -27,7 +27,7 @@ class ArchitectureTest {
     };
 
     /** The classes that give that logic its real clock, threads and sockets. */
-    private static final Pattern WIRING = Pattern.compile(".*\\.(\\w+Node|TarnClient|ReadService)(\\$.*)?");
+    private static final Pattern WIRING = Pattern.compile(".*\\.(\\w+Node|TarnClient|ReadService|LoneCore)(\\$.*)?");
 
     private static final Pattern NONDETERMINISTIC = Pattern.compile(String.join(
             "|",
