@@ -57,7 +57,7 @@ class ManyMachinesIT {
                 "--recorder=" + i,
                 "--of=2",
                 "--start=" + start,
-                "--seconds=4",
+                "--seconds=20",
                 "--rate=40",
                 "--out=" + out(i)));
         JsonNode checked = cluster.tarn("history", "check", out(0), out(1));
