@@ -41,3 +41,6 @@ At saturation a key of 256 B costs Tarn about 500 ns (2.0 million a second) and 
 is the kernel, 135 waiting for memory, 55 the checksum and two copies, and the rest spread over a dozen small steps. Twice
 Valkey needs 320 to 420 ns with room to spare for the tail. Tarn then loses more of its saturation rate than Valkey does to
 the 5 ms limit, since a first-time branch recompiles part of the path while traffic runs.
+
+At 1 KB both stores saturate near 1,400 ns a key. Tarn spends 43% of that in the kernel, most of all zeroing socket pages, and
+19% waiting for the values: memory traffic that Valkey has too.

@@ -57,7 +57,7 @@ record Failures(Tarn options) implements IParameterExceptionHandler, IExecutionE
         return switch (failure) {
             case NoSuchFileException e -> new TarnException(ErrorCode.NOT_FOUND, e.getFile() + " does not exist");
             case AccessDeniedException e -> new TarnException(ErrorCode.FORBIDDEN, e.getFile() + ": permission denied");
-            case FileAlreadyExistsException e -> new TarnException(ErrorCode.CONFLICT, e.getFile() + " is in the way");
+            case FileAlreadyExistsException e -> new TarnException(ErrorCode.CONFLICT, e.getFile() + " already exists");
             case IOException e when e.getMessage() != null -> new TarnException(ErrorCode.INTERNAL, e.getMessage());
             case UncheckedIOException e when e.getCause() != null -> explain(e.getCause());
             default -> TarnException.from(failure);

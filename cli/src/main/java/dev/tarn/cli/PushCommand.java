@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.load.FilePush;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -63,8 +62,6 @@ final class PushCommand extends Subcommand {
         try (TarnClient client = connect()) {
             PushJob job = await(PushJob.begin(client, name, time, expectedBytes));
             report(new FilePush(client.admin(), job, latestBy, this::note).run(paths, sealOptions()));
-        } catch (TarnException e) {
-            throw new TarnException(e.code(), e.getMessage().replace("confirm it", "push again with --confirm"), e);
         }
     }
 

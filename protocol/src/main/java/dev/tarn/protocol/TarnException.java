@@ -24,7 +24,7 @@ public class TarnException extends RuntimeException {
         this.code = code;
     }
 
-    /** For a failure that happened elsewhere. A stack trace would say nothing, and costs more than a read. */
+    /** For a failure that crosses the network. A stack trace would say nothing, and costs more than a read. */
     public static TarnException remote(ErrorCode code, String message) {
         return new TarnException(message, code);
     }

@@ -29,7 +29,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's work on one request after another: {@link #locate}, {@link #answer}, {@link #clear}.
+ * One thread's work on one request after another: {@link #parse}, {@link #locate}, {@link #answer}, {@link #clear}.
  *
  * <p>A replica's freshness and position are read before its keys are looked up. Both only grow, so what they promise
  * holds for the answers.
@@ -70,14 +70,18 @@ final class BatchRead {
         excerpts = new ExcerptReader(lookups, excerptTable);
     }
 
-    /** Decides which keys can be answered here, and finds them in the indexes. */
-    void locate(ByteBuf encoded) {
+    void parse(ByteBuf encoded) {
         request.read(encoded);
         DatasetView found = catalog.dataset(request.datasetId());
         if (found == null) {
             throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset");
         }
         dataset = found;
+    }
+
+    /** Decides which keys can be answered here, and finds them in the indexes. */
+    void locate() {
+        DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         freshAsOfMs = found.controlFreshAsOfMs(Math.min(request.version(), found.currentVersion()));
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());

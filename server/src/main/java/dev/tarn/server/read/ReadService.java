@@ -71,10 +71,11 @@ public final class ReadService implements GetService {
         long nowMs = loop.nowMs();
         BatchRead read = reads.get();
         try {
-            read.locate(request);
+            read.parse(request);
             if (!quotas.admit(read.dataset(), nowMs)) {
                 throw shed("The dataset is over its read quota");
             }
+            read.locate();
             if (read.isAhead() && read.waitMs() > 0) {
                 Aside aside = new Aside(request, exchange);
                 long waitMs = Math.min(read.waitMs(), MAX_WAIT_MS);
@@ -101,7 +102,7 @@ public final class ReadService implements GetService {
 
     private TarnException shed(String cause) {
         meters.shed.increment();
-        return new TarnException(ErrorCode.OVERLOADED, cause);
+        return TarnException.remote(ErrorCode.OVERLOADED, cause);
     }
 
     /** A copy of a request that outlives its network buffer. */
@@ -124,7 +125,8 @@ public final class ReadService implements GetService {
             mayBlock.execute(() -> {
                 BatchRead read = reads.get();
                 try {
-                    read.locate(request);
+                    read.parse(request);
+                    read.locate();
                     meters.coldKeys.increment(read.startLoading());
                     ReadService.this.answer(read, exchange, startNanos);
                 } catch (RuntimeException e) {
