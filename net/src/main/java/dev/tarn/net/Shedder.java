@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  */
 final class Shedder {
     private static final long TURN_BUDGET_NANOS = 4_000_000;
-    private static final long TOLERANCE_NANOS = 200_000_000;
+    /** Long enough for a cold server to work off what piled up during a stall. A shed read may fail; a late one doesn't. */
+    private static final long TOLERANCE_NANOS = 4_000_000_000L;
     /** A turn with fewer is long because the process is starved or paused, which shedding doesn't help. */
     private static final int MIN_QUEUE = 32;
 

@@ -28,7 +28,7 @@ class ShedderTest {
 
     @Test
     void aBurstAndAStarvedProcessLoseNothing() {
-        assertThat(turn(3000, REQUEST_NANOS)).isEqualTo(3000);
+        assertThat(turn(3000, 20 * REQUEST_NANOS)).isEqualTo(3000);
         for (int i = 0; i < 100; i++) {
             assertThat(turn(20, 10_000_000)).isEqualTo(20);
         }
@@ -36,7 +36,7 @@ class ShedderTest {
 
     @Test
     void aStandingQueueIsCutToTheBudgetUntilItIsGone() {
-        for (int i = 0; i < 20; i++) {
+        for (int i = 0; i < 400; i++) {
             turn(240, REQUEST_NANOS);
         }
         assertThat(turn(240, REQUEST_NANOS)).isBetween(78, 82);
