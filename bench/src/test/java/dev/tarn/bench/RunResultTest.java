@@ -35,7 +35,7 @@ class RunResultTest {
     @Test
     void resultsOfOtherRunsOrFormatsAreRefused() throws IOException {
         List<RunResult> apart = List.of(saved(window(1, 1), 7), saved(window(1, 1), 8));
-        assertThatThrownBy(() -> RunResult.merge(apart, unused -> {})).hasMessageContaining("different start times");
+        assertThatThrownBy(() -> RunResult.merge(apart, _ -> {})).hasMessageContaining("different start times");
         Path file = dir.resolve("result.json");
         Files.writeString(file, Files.readString(file).replace("\"format\":1", "\"format\":2"));
         assertThatThrownBy(() -> RunResult.read(file)).hasMessageContaining("format is 2");
