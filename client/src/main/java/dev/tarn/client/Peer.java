@@ -95,6 +95,12 @@ final class Peer {
         }
     }
 
+    /** Forgets what was observed, since it no longer says anything about the server. */
+    synchronized void startAfresh() {
+        suspicion = Penalty.NONE;
+        relapseBeforeMs = Long.MIN_VALUE;
+    }
+
     private void putOffProbe(long nowMs) {
         nextProbeMs = nowMs + probeGapMs;
         probeGapMs = Math.min(MAX_PROBE_GAP_MS, 2 * probeGapMs);
