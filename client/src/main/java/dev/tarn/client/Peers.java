@@ -31,7 +31,7 @@ final class Peers {
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
     private final Map<String, RegionPace> paces = new HashMap<>();
     private Set<String> warmed = Set.of();
-    private Set<String> drained = Set.of();
+    private Set<String> inService = Set.of();
     private int nextId;
 
     Peers(String region, Loop loop, Transport transport) {
@@ -52,15 +52,14 @@ final class Peers {
                 .retainAll(state.getServersMap().values().stream()
                         .map(Server::getAddress)
                         .collect(Collectors.toSet()));
-        Set<String> wasDrained = drained;
-        drained = state.getServersMap().values().stream()
-                .filter(Server::getDrained)
-                .map(Server::getAddress)
-                .collect(Collectors.toSet());
+        Set<String> wasInService = inService;
+        inService = new HashSet<>();
         Set<String> up = new HashSet<>();
         for (Server server : localServers(state)) {
-            if (wasDrained.contains(server.getAddress()) && !server.getDrained()) {
-                // It was probably restarted meanwhile, and probes that found it down are now a second apart.
+            if (!server.getDrained()
+                    && inService.add(server.getAddress())
+                    && !wasInService.contains(server.getAddress())) {
+                // It is back, and probes that found it down are by now a second apart.
                 of(server).startAfresh();
             }
             up.add(server.getAddress());
