@@ -45,6 +45,9 @@ final class Membership {
         long heardMs = Freshness.NEVER;
         long strainedMs = Freshness.NEVER;
         Host.Status status = Host.Status.UP;
+        long drainedSinceMs = Freshness.NEVER;
+        /** Drained for longer than a restart takes, so that its replicas should move. */
+        boolean leaving;
     }
 
     Membership(String region, long nowMs) {
@@ -128,6 +131,7 @@ final class Membership {
                 member.strainedMs = Freshness.NEVER;
                 changed = true;
             }
+            changed |= judgeDrain(member, nowMs);
             long silentMs = nowMs - Math.max(member.heardMs, watchingSinceMs);
             if (silentMs > DOWN_AFTER_MS || member.status != Host.Status.UP) {
                 Host.Status status =
@@ -137,6 +141,18 @@ final class Membership {
             }
         }
         return changed;
+    }
+
+    private static boolean judgeDrain(Member member, long nowMs) {
+        boolean drained = member.recorded != null && member.recorded.getDrained();
+        if (!drained) {
+            member.drainedSinceMs = Freshness.NEVER;
+        } else if (member.drainedSinceMs == Freshness.NEVER) {
+            member.drainedSinceMs = nowMs;
+        }
+        boolean wasLeaving = member.leaving;
+        member.leaving = drained && nowMs - member.drainedSinceMs > GONE_AFTER_MS;
+        return member.leaving != wasLeaving;
     }
 
     /** Whether each server has either been heard, or been found down. Until then nothing is decided. */
@@ -188,7 +204,8 @@ final class Membership {
         return members.values().stream()
                 .map(member -> {
                     Server server = describe(member);
-                    return new Host(server.getName(), server.getZone(), member.status, server.getDrained());
+                    boolean drained = server.getDrained() && (member.leaving || member.places.isEmpty());
+                    return new Host(server.getName(), server.getZone(), member.status, drained);
                 })
                 .toList();
     }

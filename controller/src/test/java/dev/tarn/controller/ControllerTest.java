@@ -211,9 +211,11 @@ class ControllerTest {
     }
 
     @Test
-    void aDrainedServerIsEmptied() {
+    void aDrainedServerIsEmptiedUnlessItIsSoonBack() {
         cluster.run(command()
                 .setDrainServer(SetDrained.newBuilder().setName("west-s2").setDrained(true)));
+        loop.runFor(29_500);
+        assertThat(replicasOn("west-s2")).isEqualTo(9);
         loop.runUntil(3000, () -> replicasOn("west-s2") == 0);
         assertThat(cluster.lines("west")).allMatch(line -> line.getReplicasCount() == 3);
     }

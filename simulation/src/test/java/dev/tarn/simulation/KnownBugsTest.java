@@ -155,6 +155,7 @@ class KnownBugsTest {
                     .forEach(target -> simulation.faults.slowDisk(target, 100, Faults.UNTIL_HEALED));
             simulation.faults.drainServer(
                     simulation.traffic.clients().getFirst().admin(), leaving, Faults.UNTIL_HEALED);
+            simulation.runFor(30_000); // Until its replicas start to move.
             for (int pushes = 0; pushes < 3; pushes++) {
                 simulation.push("west");
             }
