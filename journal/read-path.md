@@ -44,3 +44,6 @@ the 5 ms limit, since a first-time branch recompiles part of the path while traf
 
 At 1 KB both stores saturate near 1,400 ns a key. Tarn spends 43% of that in the kernel, most of all zeroing socket pages, and
 19% waiting for the values: memory traffic that Valkey has too.
+
+The 15 KB shape is the worst gap, and is not profiled. The first suspect is its stream: 15 MB a second that the same core must
+fetch, store and compact, where Valkey only overwrites memory.
