@@ -13,6 +13,7 @@ import dev.tarn.proto.Quota;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.ListAll.class,
             DatasetCommand.Schema.class,
             DatasetCommand.SetQuota.class,
+            DatasetCommand.Replicas.class,
             DatasetCommand.Delete.class
         })
 final class DatasetCommand {
@@ -58,6 +60,12 @@ final class DatasetCommand {
         @Option(names = "--partitions", paramLabel = "N", description = "Fixed for good; aim for a few GB in each.")
         @Nullable
         Integer partitions;
+
+        @Option(
+                names = "--replicas",
+                paramLabel = "N",
+                description = "Whole copies in each region. With more, a batch-get asks fewer servers. Default: 3.")
+        int replicas = States.FEWEST_REPLICAS;
 
         @Option(
                 names = "--rewind",
@@ -100,6 +108,7 @@ final class DatasetCommand {
             DatasetSpec.Builder spec = DatasetSpec.newBuilder()
                     .setName(name)
                     .addAllKeyColumns(keyColumns)
+                    .setReplicas(replicas)
                     .setTtlMs(ttl.toMillis())
                     .setCheckpointMs(checkpoint.toMillis());
             if (partitions != null) {
@@ -107,6 +116,9 @@ final class DatasetCommand {
                     throw wrongUsage("--partitions must be from 1 to " + Limits.PARTITIONS);
                 }
                 spec.setPartitions(partitions);
+            }
+            if (replicas < States.FEWEST_REPLICAS || replicas > Limits.REPLICAS) {
+                throw wrongUsage("--replicas must be from " + States.FEWEST_REPLICAS + " to " + Limits.REPLICAS);
             }
             if (rewind != null) {
                 spec.setRewindMs(rewind.toMillis());
@@ -181,6 +193,26 @@ final class DatasetCommand {
 
         private static String limit(long perSecond) {
             return perSecond == 0 ? "unlimited" : String.valueOf(perSecond);
+        }
+    }
+
+    @Command(name = "replicas", description = "Show or set how many whole copies of a dataset each region keeps.")
+    static final class Replicas extends AdminCommand {
+        @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+        String name;
+
+        @Parameters(index = "1", arity = "0..1", paramLabel = "N", description = "From 3 to " + Limits.REPLICAS + ".")
+        @Nullable
+        Integer wanted;
+
+        @Override
+        void run(Admin admin) {
+            Dataset dataset = await(wanted == null ? admin.describe(name) : admin.setReplicas(name, wanted));
+            int replicas = States.replicas(dataset.getSpec());
+            print(
+                    Output.object().put("replicas", replicas),
+                    "Each region keeps " + replicas + " copies of " + name
+                            + ", or one on each server if it has fewer.");
         }
     }
 

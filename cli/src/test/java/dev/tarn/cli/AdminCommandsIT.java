@@ -52,6 +52,9 @@ class AdminCommandsIT {
         cluster.tarn("dataset", "quota", "rain", "--keys-per-second=500");
         assertThat(cluster.tarn("dataset", "quota", "rain", "--bytes-per-second=9000"))
                 .hasToString("{\"keys_per_second\":500,\"bytes_per_second\":9000}");
+        assertThat(cluster.tarn("dataset", "replicas", "rain")).hasToString("{\"replicas\":3}");
+        assertThat(cluster.tarn("dataset", "replicas", "rain", "4")).hasToString("{\"replicas\":4}");
+        assertFails("3 to 21 replicas", "dataset", "replicas", "rain", "2");
         cluster.tarn("dataset", "delete", "rain");
         assertThat(cluster.tarn("dataset", "list").findValuesAsText("name")).doesNotContain("rain");
         assertFails("no dataset named rain", "get", "rain", "1");

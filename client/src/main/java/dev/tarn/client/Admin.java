@@ -167,6 +167,11 @@ public final class Admin {
         return change(dataset, Command.newBuilder().setSetQuota(quota));
     }
 
+    /** Completes before the replicas have been added or dropped. */
+    public CompletableFuture<Dataset> setReplicas(String dataset, int replicas) {
+        return change(dataset, Command.newBuilder().setSetReplicas(replicas));
+    }
+
     /** Moves clients away from a region, or back. */
     public CompletableFuture<ClusterState> setRegionDrained(String region, boolean drained) {
         return submit(Command.newBuilder()

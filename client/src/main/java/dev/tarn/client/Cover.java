@@ -33,12 +33,12 @@ final class Cover {
     }
 
     /** Gives the key to one of the replicas whose bit in {@code tried} is clear, and returns its index, or -1. */
-    int assign(int key, Replica[] replicas, int tried) {
+    int assign(int key, Replica[] replicas, long tried) {
         int best = -1;
         int bestPenalty = Integer.MAX_VALUE;
         long bestAppeal = Long.MIN_VALUE;
         for (int i = 0; i < replicas.length && replicas[i].penalty() <= bestPenalty; i++) {
-            int penalty = (tried & 1 << i) != 0 ? Integer.MAX_VALUE : penalty(replicas[i]);
+            int penalty = (tried & 1L << i) != 0 ? Integer.MAX_VALUE : penalty(replicas[i]);
             if (penalty == Integer.MAX_VALUE || penalty > bestPenalty) {
                 continue;
             }

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Where one dataset's partitions can be read, worked out once for each change of the control state. */
 final class Route {
-    /** A read marks the replicas that it has tried in the bits of an int. */
-    static final int MAX_REPLICAS = Integer.SIZE;
+    /** A read marks the replicas that it has tried in the bits of a long. */
+    static final int MAX_REPLICAS = Long.SIZE;
 
     /** The penalty is what the control state says against it. */
     record Replica(Peer peer, int penalty, boolean remote) {}

@@ -120,13 +120,14 @@ final class Router {
                 for (String name :
                         States.placement(dataset, placedIn, partition).getReplicasList()) {
                     Replica replica = byServer.computeIfAbsent(name, find);
-                    if (replica != null && line.size() < Route.MAX_REPLICAS) {
+                    if (replica != null) {
                         line.add(replica);
                     }
                 }
             }
             line.sort(BY_PENALTY);
-            replicas[partition] = line.toArray(new Replica[0]);
+            replicas[partition] =
+                    line.subList(0, Math.min(line.size(), Route.MAX_REPLICAS)).toArray(new Replica[0]);
         }
         int atMost = byServer.size() + (reusable == null ? 0 : reusable.servers);
         return new Route(dataset, replicas, Math.min(atMost, state.getServersCount()), history);

@@ -33,7 +33,7 @@ final class VersionRead {
     private final int[] partitions;
     private final boolean[] answered;
     /** Per key, a bit for each of its replicas in the route. */
-    private final int[] tried;
+    private final long[] tried;
 
     private final BitSet unsent;
     private final BitSet stuck = new BitSet(0);
@@ -48,7 +48,7 @@ final class VersionRead {
         values = new byte[unanswered][];
         positions = new long[unanswered];
         answered = new boolean[unanswered];
-        tried = new int[unanswered];
+        tried = new long[unanswered];
         unsent = new BitSet(unanswered);
         unsent.set(0, unanswered);
     }
@@ -90,7 +90,7 @@ final class VersionRead {
             if (replica < 0) {
                 stuck.set(key);
             } else {
-                tried[key] |= 1 << replica;
+                tried[key] |= 1L << replica;
             }
         }
         unsent.clear();
@@ -157,8 +157,7 @@ final class VersionRead {
     /** Whether some key of the part is unanswered, and has a replica left to try. */
     boolean canHedge(Part part, Route route) {
         return Arrays.stream(part.keys, 0, part.size)
-                .anyMatch(
-                        key -> !answered[key] && Integer.bitCount(tried[key]) < route.replicas[partitions[key]].length);
+                .anyMatch(key -> !answered[key] && Long.bitCount(tried[key]) < route.replicas[partitions[key]].length);
     }
 
     /** Whether each key of the part has an untried replica in the client's region that nothing much is known against. */
@@ -166,7 +165,7 @@ final class VersionRead {
         return Arrays.stream(part.keys, 0, part.size).allMatch(key -> {
             Route.Replica[] replicas = route.replicas[partitions[key]];
             return IntStream.range(0, replicas.length)
-                    .anyMatch(i -> (tried[key] & 1 << i) == 0
+                    .anyMatch(i -> (tried[key] & 1L << i) == 0
                             && replicas[i].penalty() + replicas[i].peer().penalty(nowMs) <= Penalty.SLOW);
         });
     }

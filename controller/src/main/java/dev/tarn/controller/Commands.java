@@ -33,7 +33,7 @@ final class Commands {
 
     private static final long FUTURE_SLACK_MS = 120_000;
     private static final int FEWEST_DEFAULT_PARTITIONS = 12;
-    private static final int DEFAULT_PARTITIONS_PER_SERVER = 3;
+    private static final int DEFAULT_REPLICAS_PER_SERVER = 9;
 
     private final ClusterConfig cluster;
     private final Loop loop;
@@ -93,7 +93,7 @@ final class Commands {
     private CompletableFuture<Command> create(Command asked) {
         CreateDataset.Builder create = asked.getCreateDataset().toBuilder();
         if (create.getSpec().getPartitions() == 0) {
-            create.getSpecBuilder().setPartitions(defaultPartitions());
+            create.getSpecBuilder().setPartitions(defaultPartitions(States.replicas(create.getSpec())));
         }
         Command command = asked.toBuilder().setCreateDataset(create).build();
         Dataset dataset = States.requireDataset(rehearse(command), command.getDataset(), 0);
@@ -106,14 +106,15 @@ final class Commands {
                 .thenApply(_ -> command);
     }
 
-    private int defaultPartitions() {
+    private int defaultPartitions(int replicas) {
         int servers = cluster.regions().stream()
                 .mapToInt(region -> Math.max(
                         cluster.nodes(Role.SERVER, region).size(),
                         States.servers(log.state(), region).size()))
                 .max()
                 .orElse(0);
-        return Math.clamp((long) DEFAULT_PARTITIONS_PER_SERVER * servers, FEWEST_DEFAULT_PARTITIONS, Limits.PARTITIONS);
+        return Math.clamp(
+                (long) DEFAULT_REPLICAS_PER_SERVER * servers / replicas, FEWEST_DEFAULT_PARTITIONS, Limits.PARTITIONS);
     }
 
     private CompletableFuture<Long> addSchema(Command command) {

@@ -1,7 +1,5 @@
 package dev.tarn.controller;
 
-import dev.tarn.controller.plan.Host;
-import dev.tarn.controller.plan.Planner;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
@@ -78,7 +76,7 @@ final class Progress {
     long roomBytes() {
         long free =
                 membership.reports().mapToLong(ServerReport::getFreeDiskBytes).sum();
-        return (long) (USABLE_DISK * free / Math.clamp(membership.count(Host.Status.UP), 1, Planner.REPLICAS));
+        return (long) (USABLE_DISK * free);
     }
 
     private boolean behind(Dataset dataset) {
@@ -100,7 +98,8 @@ final class Progress {
                     ready += membership.holds(server, dataset.getId(), partition, pushId) ? 1 : 0;
                 }
             }
-            if (ready < Math.max(1, replicas.size() - 1)) {
+            int mayLack = Math.max(1, replicas.size() / States.FEWEST_REPLICAS);
+            if (ready < Math.max(1, replicas.size() - mayLack)) {
                 return Coverage.TOO_FEW;
             }
             if (ready < live) {

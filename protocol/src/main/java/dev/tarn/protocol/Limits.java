@@ -9,6 +9,9 @@ public final class Limits {
     public static final int REQUEST_BYTES = 64 << 20;
 
     public static final int PARTITIONS = 16_384;
+    /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */
+    public static final int REPLICAS = 21;
+
     public static final int NESTING_DEPTH = 64;
     public static final int TOKEN_CHARS = 256 << 10;
     /** One log record: the largest key and value, with room for framing. */

@@ -48,7 +48,8 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
             }
-            case DELETE_DATASET, ROLL_BACK_FROM, SET_QUOTA -> caller.require(Right.ADMIN, command.getDataset());
+            case DELETE_DATASET, ROLL_BACK_FROM, SET_QUOTA, SET_REPLICAS ->
+                caller.require(Right.ADMIN, command.getDataset());
             default -> caller.require(Right.ADMIN, Rights.EVERYTHING);
         }
     }

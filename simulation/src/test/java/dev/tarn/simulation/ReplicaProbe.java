@@ -1,6 +1,6 @@
 package dev.tarn.simulation;
 
-import dev.tarn.controller.plan.Planner;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.verify.history.Answer;
@@ -45,7 +45,10 @@ final class ReplicaProbe {
         for (String region : World.REGIONS) {
             for (int partition = 0; partition < world.shape.partitions(); partition++) {
                 List<SimServer> line = world.line(region, partition);
-                if (line.size() != Planner.REPLICAS) {
+                if (line.size()
+                        != Math.min(
+                                world.shape.servers(),
+                                States.replicas(world.truth.dataset().getSpec()))) {
                     return Optional.of("partition " + partition + " has only " + line + " in " + region);
                 }
                 for (SimServer server : line) {

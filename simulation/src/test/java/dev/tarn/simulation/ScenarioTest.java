@@ -88,6 +88,30 @@ class ScenarioTest {
     }
 
     @Test
+    void replicasAreAddedAndDroppedWhileARegionAndALeaderAreDown() {
+        Schedules.check(1, 3, _ -> Shape.of(6, 4), simulation -> {
+            simulation.push("east");
+            setReplicas(simulation, 6);
+            simulation.runFor(simulation.world.random.nextInt(3_000));
+            simulation.excuse(Promise.SERVED, "west");
+            simulation.faults.loseRegion("west", SimDisk.Fate.EMPTY, Faults.UNTIL_HEALED);
+            simulation.faults.crash(simulation.world.line("east", 0).getFirst(), Faults.UNTIL_HEALED);
+            simulation.push("north");
+            simulation.runFor(3_000);
+            assertThat(simulation.world.line("north", 0)).hasSize(6);
+            setReplicas(simulation, 4);
+            simulation.runFor(3_000);
+            assertThat(simulation.world.line("north", 0)).hasSize(4);
+        });
+    }
+
+    private static void setReplicas(Simulation simulation, int replicas) {
+        SimClient client = simulation.traffic.clients().getFirst();
+        simulation.world.scheduler.await(
+                10_000, "Setting the replicas", client.admin().setReplicas(Rows.DATASET, replicas));
+    }
+
+    @Test
     void aRegionThatIsCutOffServesWithAGrowingLagAndSavesNothing() {
         play(simulation -> {
             simulation.excuse(Promise.FRESH, "west");

@@ -25,6 +25,7 @@ public final class DatasetRows {
         ObjectNode summary = JSON.objectNode().put("name", spec.getName());
         spec.getKeyColumnsList().forEach(summary.putArray("key")::add);
         summary.put("partitions", spec.getPartitions())
+                .put("replicas", States.replicas(spec))
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("ttl_ms", spec.getTtlMs())
                 .put("version", current.getNumber());

@@ -70,7 +70,7 @@ final class Balancer {
         Line bestLine = null;
         Node bestTarget = null;
         boolean bestSettled = false;
-        for (Line line : lines) {
+        for (Line line : layout.strayFirst(lines, from)) {
             Node to = line.goal.contains(from) ? layout.betterTarget(line, from) : null;
             if (to == null) {
                 continue;
@@ -81,7 +81,7 @@ final class Balancer {
                 bestTarget = to;
                 bestSettled = line.settled();
             }
-            if (bestSettled && to.equals(emptiest)) {
+            if (bestSettled && layout.compareLoad(to, emptiest) <= 0) {
                 break;
             }
         }
@@ -97,7 +97,9 @@ final class Balancer {
 
     private void move(Line line, Node from, Node to) {
         layout.move(line, from, to);
-        if (admission.admit(line, to)) {
+        if (line.isNew()) {
+            line.replicas.set(line.replicas.indexOf(from), to);
+        } else if (admission.admit(line, to)) {
             line.leaving = from;
         }
     }

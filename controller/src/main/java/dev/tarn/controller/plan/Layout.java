@@ -1,27 +1,47 @@
 package dev.tarn.controller.plan;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One dataset's placement while it is being planned. Its partitions are alike in size and traffic, so each dataset is
  * balanced by itself, and a server's total only breaks ties.
+ *
+ * <p>As far as balance allows, servers hold either the same partitions or none in common. Such a run of partitions is a
+ * slice, and a batch-get needs one message for each slice that it touches.
  */
 final class Layout {
-    private static final int SMALL_RING = 15;
+    /** With fewer slices, the servers of one would have to be evened out by many moves when one of them goes. */
+    private static final int FEWEST_SLICES = 4;
+
+    /** Keeps planning quick where a server has thousands of partitions. */
+    private static final int LINES_COMPARED = 64;
 
     final Dataset dataset;
+    /** How many replicas each partition should have. */
+    final int copies;
+
     final List<Line> lines = new ArrayList<>();
     private final List<Node> targets;
     private final int[] replicas;
+    /** For each server, the others, once for each partition that they share. Counted when first needed. */
+    private @Nullable Map<Node, Multiset<Node>> partners;
 
     /** @param targets those of the nodes that take replicas, in ring order */
     Layout(Dataset dataset, int nodes, List<Node> targets) {
         this.dataset = dataset;
         this.targets = targets;
-        this.replicas = new int[nodes];
+        copies = States.replicas(dataset.getSpec());
+        replicas = new int[nodes];
     }
 
     int replicasOn(Node node) {
@@ -29,30 +49,91 @@ final class Layout {
     }
 
     void add(Line line, Node node) {
+        count(line, node, 1);
         line.goal.add(node);
-        replicas[node.index]++;
-        node.replicas++;
+    }
+
+    void remove(Line line, Node node) {
+        line.goal.remove(node);
+        count(line, node, -1);
     }
 
     void move(Line line, Node from, Node to) {
-        line.goal.remove(from);
-        replicas[from.index]--;
-        from.replicas--;
+        remove(line, from);
         add(line, to);
     }
 
+    private void count(Line line, Node node, int change) {
+        replicas[node.index] += change;
+        node.replicas += change;
+        if (partners != null) {
+            for (Node mate : line.goal) {
+                partnersOf(node).setCount(mate, partnersOf(node).count(mate) + change);
+                partnersOf(mate).setCount(node, partnersOf(mate).count(node) + change);
+            }
+        }
+    }
+
+    private Multiset<Node> partnersOf(Node node) {
+        if (partners == null) {
+            partners = new HashMap<>();
+            lines.forEach(line -> line.goal.forEach(member -> partnersOf(member).addAll(line.goal)));
+        }
+        return partners.computeIfAbsent(node, _ -> HashMultiset.create());
+    }
+
+    /** How many partitions the node shares with each of the line's other servers, summed. */
+    private int kinship(Line line, Node node) {
+        int shared = 0;
+        for (Node mate : line.goal) {
+            shared += mate.equals(node) ? 0 : partnersOf(mate).count(node);
+        }
+        return shared;
+    }
+
+    /** The lines of a server, with those first that fit its slice worst. */
+    Iterable<Line> strayFirst(List<Line> held, Node node) {
+        return Iterables.concat(
+                held.stream()
+                        .limit(LINES_COMPARED)
+                        .sorted(Comparator.comparingInt(line -> kinship(line, node)))
+                        .toList(),
+                Iterables.skip(held, LINES_COMPARED));
+    }
+
     /**
-     * The best server for one more replica, or for the one on {@code replaced}. Ties go round the ring, so a partition
-     * lands on neighbours, and about a third of the servers cover a whole dataset.
+     * The servers of the partition before a new one, if the two are of one slice. Servers that are too few for a slice
+     * of their own get their share when the dataset is evened out.
+     */
+    List<Node> sliceOf(Line line) {
+        boolean continues = line.partition > 0 && sliced() && slice(line.partition) == slice(line.partition - 1);
+        return continues ? lines.get(line.partition - 1).goal : List.of();
+    }
+
+    private boolean sliced() {
+        return copies > States.FEWEST_REPLICAS || targets.size() >= FEWEST_SLICES * copies;
+    }
+
+    private int slice(int partition) {
+        return (int) ((long) partition * (targets.size() / copies) / lines.size());
+    }
+
+    /**
+     * The best server for one more replica, or for the one on {@code replaced}. Ties go to the one that shares most with
+     * the partition's other servers, and then round the ring.
      */
     @Nullable
     Node bestTarget(Line line, @Nullable Node replaced) {
         Node best = null;
         int bestMates = Integer.MAX_VALUE;
         int start = ringStart(line);
+        Multiset<Node> kin = HashMultiset.create();
+        if (!line.isNew()) {
+            line.goal.forEach(mate -> kin.addAll(partnersOf(mate)));
+        }
         for (int i = 0; i < targets.size(); i++) {
             Node node = targets.get((start + i) % targets.size());
-            boolean lighter = best == null || compareLoad(node, best) < 0;
+            boolean lighter = best == null || lighter(node, best, kin);
             if (lighter || bestMates > 0) {
                 int mates = line.zoneMates(node, replaced);
                 boolean better = mates < bestMates || (mates == bestMates && lighter);
@@ -65,14 +146,16 @@ final class Layout {
         return best;
     }
 
-    /**
-     * A ring that splits into threes would give three servers the very same partitions, so that two of them could take
-     * nothing from the third when it goes. In a small ring that costs many moves, so there each lap starts one further on.
-     */
+    private boolean lighter(Node node, Node other, Multiset<Node> kin) {
+        int difference = compareLoad(node, other);
+        return difference < 0 || (difference == 0 && kin.count(node) > kin.count(other));
+    }
+
+    /** Where there are no slices, each lap of the ring starts one further on, or it would make them after all. */
     private int ringStart(Line line) {
         int size = targets.size();
-        boolean shifts = line.isNew() && size > 0 && size <= SMALL_RING && size % Planner.REPLICAS == 0;
-        return shifts ? line.partition * Planner.REPLICAS / size : 0;
+        boolean shifts = line.isNew() && size > 0 && !sliced() && size % copies == 0;
+        return shifts ? line.partition * copies / size : 0;
     }
 
     /** Where the replica on {@code from} would make things more even, and crowd no zone. */

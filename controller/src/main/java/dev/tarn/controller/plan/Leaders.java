@@ -1,6 +1,7 @@
 package dev.tarn.controller.plan;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /** Orders the lines of one dataset: the fit before the unfit, and about as many leaders on each server. */
@@ -32,6 +33,34 @@ final class Leaders {
                 moved |= handOver(line);
             }
         }
+        if (layout.lines.stream().allMatch(Line::isNew)) {
+            int fewest = layout.lines.stream()
+                    .flatMap(line -> line.replicas.stream())
+                    .mapToInt(node -> led[node.index])
+                    .min()
+                    .orElse(0);
+            layout.lines.forEach(line -> passOn(line, fewest));
+        }
+    }
+
+    /**
+     * Between slices, leads can be evened out only through a server that is in both: it takes this lead, and hands one
+     * of its own to a third.
+     */
+    private void passOn(Line line, int fewest) {
+        for (Node middle : List.copyOf(line.replicas)) {
+            Node from = line.replicas.getFirst();
+            if (led[from.index] > fewest + 1 && led[from.index] > led[middle.index]) {
+                lead(line, middle);
+                boolean passed = layout.lines.stream()
+                        .filter(other ->
+                                !other.equals(line) && other.replicas.getFirst().equals(middle))
+                        .anyMatch(this::handOver);
+                if (!passed) {
+                    lead(line, from);
+                }
+            }
+        }
     }
 
     private boolean handOver(Line line) {
@@ -47,11 +76,15 @@ final class Leaders {
         if (gap < 1 || (gap == 1 && from.leaders - to.leaders < 2)) {
             return false;
         }
-        line.replicas.remove(to);
-        line.replicas.addFirst(to);
-        count(from, -1);
-        count(to, 1);
+        lead(line, to);
         return true;
+    }
+
+    private void lead(Line line, Node leader) {
+        count(line.replicas.getFirst(), -1);
+        count(leader, 1);
+        line.replicas.remove(leader);
+        line.replicas.addFirst(leader);
     }
 
     private void count(Node node, int change) {

@@ -70,7 +70,7 @@ final class Line {
 
     /** Whether a move for the sake of balance may start. */
     boolean settled() {
-        return joining.isEmpty() && goal.equals(replicas) && servingCount() == replicas.size();
+        return isNew() || (joining.isEmpty() && goal.equals(replicas) && servingCount() == replicas.size());
     }
 
     /** Promotes finished rebuilds, drops the replicas that they replace, and cancels those no longer wanted. */
@@ -79,21 +79,39 @@ final class Line {
         List<Node> finished = joining.stream().filter(this::rebuilt).toList();
         joining.removeAll(finished);
         replicas.addAll(finished);
-        while (replicas.size() > Planner.REPLICAS) {
+        while (replicas.size() > layout.copies && !replicas.stream().allMatch(this::stays)) {
             replicas.remove(Collections.min(replicas.reversed(), Comparator.comparingInt(this::worth)));
         }
         if (joining.isEmpty() || !replicas.contains(leaving)) {
             leaving = null;
         }
         for (Node node : replicas) {
-            if (keeps(node) && !node.equals(leaving)) {
+            if (stays(node)) {
                 layout.add(this, node);
             }
         }
-        while (goal.size() + joining.size() > Planner.REPLICAS) {
+        while (!joining.isEmpty() && goal.size() + joining.size() > layout.copies) {
             joining.removeLast();
         }
         joining.forEach(node -> layout.add(this, node));
+    }
+
+    private boolean stays(Node node) {
+        return keeps(node) && !node.equals(leaving);
+    }
+
+    /** Drops sound replicas that are more than the dataset asks for. Those that serve are the last to go. */
+    void dropSurplus() {
+        while (goal.size() > layout.copies) {
+            Node surplus = Collections.max(
+                    goal.reversed(),
+                    Comparator.comparing((Node node) -> !rebuilt(node))
+                            .thenComparing(node -> !serving(node))
+                            .thenComparingInt(node -> zoneMates(node, node))
+                            .thenComparing(layout::compareLoad));
+            layout.remove(this, surplus);
+            replicas.remove(surplus);
+        }
     }
 
     /** It needs the previous base too, or a rollback would not be instant. */

@@ -21,9 +21,6 @@ import java.util.stream.Collectors;
  * server's share would go to others, and would have to be moved a second time.
  */
 public final class Planner {
-    /** Per partition and region. */
-    public static final int REPLICAS = 3;
-
     private final Map<String, Node> nodes = new HashMap<>();
     private final List<Node> targets = new ArrayList<>();
     private final List<Layout> layouts = new ArrayList<>();
@@ -78,8 +75,11 @@ public final class Planner {
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
             Line line = new Line(layout, partition, States.placement(dataset, region, partition), nodes, readiness);
             line.finishRebuilds();
-            admission.countRunning(line);
             layout.lines.add(line);
+        }
+        for (Line line : layout.lines) {
+            line.dropSurplus();
+            admission.countRunning(line);
         }
         layouts.add(layout);
     }
@@ -89,7 +89,7 @@ public final class Planner {
         List<Copy> copies = new ArrayList<>();
         layouts.stream()
                 .flatMap(layout -> layout.lines.stream())
-                .filter(line -> line.goal.size() < REPLICAS)
+                .filter(line -> line.goal.size() < line.layout.copies)
                 .sorted(Comparator.comparingInt(Line::servingCount))
                 .toList()
                 .forEach(line -> fill(line, copies));
@@ -98,7 +98,11 @@ public final class Planner {
     }
 
     private static void fill(Line line, List<Copy> copies) {
-        while (line.goal.size() < REPLICAS) {
+        if (line.isNew() && line.goal.isEmpty()) {
+            line.layout.sliceOf(line).forEach(node -> line.layout.add(line, node));
+            line.replicas.addAll(line.goal);
+        }
+        while (line.goal.size() < line.layout.copies) {
             Node target = line.layout.bestTarget(line, null);
             if (target == null) {
                 return;

@@ -52,6 +52,12 @@ final class PlannedRegion implements Readiness {
         }
     }
 
+    void setReplicas(int replicas) {
+        datasets.replaceAll((_, dataset) -> dataset.toBuilder()
+                .setSpec(dataset.getSpec().toBuilder().setReplicas(replicas))
+                .build());
+    }
+
     void set(String name, Host.Status status, boolean drained) {
         hosts.put(name, new Host(name, hosts.get(name).zone(), status, drained));
     }
@@ -85,7 +91,7 @@ final class PlannedRegion implements Readiness {
             Placement before = States.placement(dataset, REGION, partition);
             Placement after = place.getPartitionsOrDefault(partition, before);
             if (!after.equals(before)) {
-                check(before, after);
+                check(before, after, States.replicas(dataset.getSpec()));
             }
             placed.addPartitions(after);
         }
@@ -94,10 +100,10 @@ final class PlannedRegion implements Readiness {
                 dataset.toBuilder().putPlacements(REGION, placed.build()).build());
     }
 
-    private void check(Placement before, Placement after) {
+    private void check(Placement before, Placement after, int wanted) {
         assertThat(Iterables.concat(after.getReplicasList(), after.getJoiningList()))
                 .doesNotHaveDuplicates();
-        assertThat(live(after)).as("copy before drop").isGreaterThanOrEqualTo(live(before));
+        assertThat(live(after)).as("copy before drop").isGreaterThanOrEqualTo(Math.min(wanted, live(before)));
         if (before.getReplicasCount() > 0) {
             assertThat(after.getReplicasList())
                     .isSubsetOf(Iterables.concat(before.getReplicasList(), before.getJoiningList()));

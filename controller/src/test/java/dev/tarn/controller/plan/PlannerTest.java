@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,10 +35,59 @@ class PlannerTest {
     @Test
     void partitionsShareReplicaSets() {
         PlannedRegion region = new PlannedRegion(30, 3, 90).settle();
-        assertThat(region.placements().stream()
-                        .map(line -> Set.copyOf(line.getReplicasList()))
-                        .distinct())
-                .hasSize(10);
+        assertThat(replicaSets(region)).hasSize(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12,3,3,4", "12,12,3,4", "12,3,6,2", "39,3,3,13", "195,3,15,13", "195,195,15,13"})
+    void aDatasetIsCutIntoSlices(int servers, int zones, int replicas, int slices) {
+        PlannedRegion region = new PlannedRegion(servers, zones, 9 * servers / replicas);
+        region.setReplicas(replicas);
+        assertThat(region.settle().copies).isZero();
+        assertThat(replicaSets(region)).hasSize(slices).allMatch(set -> set.size() == replicas);
+        assertThat(region.spread(region.replicas())).isZero();
+        assertZonesApart(region);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3", "12"})
+    void aServerThatIsReplacedLateRestoresItsSlice(int zones) {
+        PlannedRegion region = new PlannedRegion(12, zones, 36).settle();
+        region.set("s0", Host.Status.GONE, false);
+        assertThat(replicaSets(region.settle())).hasSizeGreaterThan(4);
+        region.addServers(1);
+        assertThat(replicaSets(region.settle())).hasSize(4);
+    }
+
+    @Test
+    void moreReplicasAreCopiedOnceAndFewerAreOnlyDropped() {
+        PlannedRegion region = new PlannedRegion(12, 3, 36).settle();
+        region.setReplicas(6);
+        assertThat(region.settle().copies).isEqualTo(3 * 36);
+        assertThat(region.placements()).allMatch(line -> line.getReplicasCount() == 6);
+        region.setReplicas(3);
+        assertThat(region.settle().copies).isLessThanOrEqualTo(3 * 36 / 10);
+        assertThat(region.placements()).allMatch(line -> line.getReplicasCount() == 3);
+        assertZonesApart(region);
+    }
+
+    @Test
+    void ofTooManyReplicasThoseThatServeAreKept() {
+        PlannedRegion region = new PlannedRegion(6, 3, 12);
+        region.setReplicas(6);
+        region.settle();
+        region.set("s0", Host.Status.DOWN, false);
+        region.set("s3", Host.Status.DOWN, false);
+        region.notServing.add("s1");
+        region.setReplicas(3);
+        region.step();
+        assertThat(replicaSets(region)).containsExactly(Set.of("s2", "s4", "s5"));
+    }
+
+    private static Set<Set<String>> replicaSets(PlannedRegion region) {
+        return region.placements().stream()
+                .map(line -> Set.copyOf(line.getReplicasList()))
+                .collect(Collectors.toSet());
     }
 
     @Test
@@ -187,6 +237,30 @@ class PlannerTest {
                     .allMatch(line -> line.getReplicasCount() == 3
                             && line.getJoiningCount() == 0
                             && line.getLeaving().isEmpty());
+            assertZonesApart(region);
+        }
+    }
+
+    @Test
+    void anyRunOfFaultsAndNewReplicaCountsEndsInAFullPlacement() {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            int servers = 3 + random.nextInt(25);
+            PlannedRegion region = new PlannedRegion(servers, 1 + random.nextInt(5), 1 + random.nextInt(30));
+            int replicas = 0;
+            for (int step = 0; step < 30; step++) {
+                if (step % 5 == 0) {
+                    replicas = 3 + random.nextInt(7);
+                    region.setReplicas(replicas);
+                }
+                region.step();
+                region.set("s" + random.nextInt(servers), STATUSES.get(random.nextInt(STATUSES.size())), false);
+                region.rebuildsFinish = random.nextBoolean();
+            }
+            region.rebuildsFinish = true;
+            List.copyOf(region.hosts.keySet()).forEach(name -> region.set(name, Host.Status.UP, false));
+            int expected = Math.min(servers, replicas);
+            assertThat(replicaSets(region.settle())).as("seed " + seed).allMatch(set -> set.size() == expected);
             assertZonesApart(region);
         }
     }

@@ -97,6 +97,7 @@ public final class ControlFold {
             case ADD_SCHEMA -> DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
             case OPEN_STREAM -> dataset.setStreamed(true);
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
+            case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
             case SEAL_PUSH -> PushRules.seal(dataset, command.getSealPush());

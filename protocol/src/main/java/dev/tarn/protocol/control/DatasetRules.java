@@ -65,6 +65,9 @@ final class DatasetRules {
             throw Rejections.invalid("A dataset needs at least one partition");
         }
         Limits.check("The number of partitions", spec.getPartitions(), Limits.PARTITIONS);
+        if (spec.getReplicas() != 0) {
+            checkReplicas(spec.getReplicas());
+        }
         List<String> columns = spec.getKeyColumnsList();
         if (columns.stream().anyMatch(String::isBlank) || new HashSet<>(columns).size() < columns.size()) {
             throw Rejections.invalid("Key columns need distinct names, but they are " + columns);
@@ -104,6 +107,18 @@ final class DatasetRules {
             throw Rejections.invalid("A quota can't be negative");
         }
         dataset.setQuota(quota);
+    }
+
+    static void setReplicas(Dataset.Builder dataset, int replicas) {
+        checkReplicas(replicas);
+        dataset.getSpecBuilder().setReplicas(replicas);
+    }
+
+    private static void checkReplicas(int replicas) {
+        if (replicas < States.FEWEST_REPLICAS || replicas > Limits.REPLICAS) {
+            throw Rejections.invalid("A dataset has " + States.FEWEST_REPLICAS + " to " + Limits.REPLICAS
+                    + " replicas in each region, not " + replicas);
+        }
     }
 
     static void place(ClusterState.Builder state, String region, Place place) {

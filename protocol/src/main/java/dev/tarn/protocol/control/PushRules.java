@@ -28,7 +28,7 @@ final class PushRules {
             return;
         }
         DatasetRules.checkNewId(state, begin.getPushId());
-        checkRoom(state, begin.getExpectedBytes());
+        checkRoom(state, dataset, begin.getExpectedBytes());
         long asOfMs = asOfMs(dataset, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
@@ -70,9 +70,13 @@ final class PushRules {
                                 .build()));
     }
 
-    private static void checkRoom(ClusterState.Builder state, long bytes) {
+    private static void checkRoom(ClusterState.Builder state, Dataset.Builder dataset, long bytes) {
         for (String region : States.healthyRegions(state)) {
-            long room = state.getRegionsOrThrow(region).getRoomBytes();
+            long servers = state.getServersMap().values().stream()
+                    .filter(server -> server.getUp() && server.getRegion().equals(region))
+                    .count();
+            long copies = Math.max(1, Math.min(servers, States.replicas(dataset.getSpec())));
+            long room = state.getRegionsOrThrow(region).getRoomBytes() / copies;
             if (room > 0 && bytes > room) {
                 throw new TarnException(
                         ErrorCode.TOO_LARGE,

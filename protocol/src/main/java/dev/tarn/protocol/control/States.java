@@ -4,6 +4,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Placement;
@@ -26,6 +27,9 @@ public final class States {
 
     /** How often a server reports to its region's active controller, besides reporting each change at once. */
     public static final long REPORT_MS = 500;
+
+    /** Of a partition in each region, unless its dataset asks for more. */
+    public static final int FEWEST_REPLICAS = 3;
 
     /** A region is gone once each other region has sent this many heartbeats without one of its own. */
     private static final int MISSED_HEARTBEATS = 10;
@@ -158,6 +162,11 @@ public final class States {
         return manifest.getPartitionsList().stream()
                 .mapToLong(PartitionManifest::getBytes)
                 .sum();
+    }
+
+    /** How many replicas each partition should have in a region that has enough servers. */
+    public static int replicas(DatasetSpec spec) {
+        return Math.max(FEWEST_REPLICAS, spec.getReplicas());
     }
 
     /** Empty until the region's controller has placed the dataset. */
