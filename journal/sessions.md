@@ -38,8 +38,27 @@ over. The default timeout of 10 s is chosen to outlast that. Two ways to shorten
 that delay applying their feed, which adds lag for everyone, and sessions that keep recent values, which a token
 can't carry.
 
-**Reading one's own writes** cost a few lines, since the log returns each write's offset. It is optional, because such
-a read has to wait for the feed.
+## Reading one's own writes when the log dies
+
+The log returns each write's offset, so at first a session simply took that as its floor. A 30-minute random run then
+failed 2 reads with `SESSION_AHEAD` as all log nodes were killed. The simulation confirmed the guess in 6 of 10 seeds:
+the write was saved, no leader had fetched it, and so its only copies were down. The session had been told "saved", so it
+could neither be served nor let off.
+
+| Option | Why not |
+|---|---|
+| The session keeps its recent writes | Works for puts and deletes in one process. A partial update laid over an older state shows a row that never existed, and a token can't carry values |
+| The writer hands the record to a replica | The replica lacks the offsets before it, and a store with a gap may not serve |
+| Leaders fetch at once | Narrows the window and doesn't close it |
+| **The write ends only once a replica has it** | Chosen. It covers partial updates, swaps and tokens alike, as the read path doesn't change |
+
+If the log dies in between, the outcome is "unknown", which callers must handle anyway: the same happens when it dies a
+moment sooner. Slow or dead replicas must not turn saved writes into unknown ones, so after 500 ms an acknowledged heartbeat
+counts instead.
+
+The wait is about one fetch, 100 ms. A Redis connection answers its pipeline in turns of 1,000 commands, so that would cap it
+near 10,000 writes a second, and one without a pipeline near 10. Callers who asked for no session therefore don't wait,
+and keep the old limit.
 
 ## A wrong guess
 

@@ -78,7 +78,7 @@ def test_a_session_survives_a_failure_and_a_change_of_gateway() -> None:
         session.get(1)
     session.get(1)
     session.delete(1)
-    assert [body.get("session") for body in gateway.bodies] == [None, "one", "one", "one", "one", "two"]
+    assert [body.get("session") for body in gateway.bodies] == ["", "one", "one", "one", "one", "two"]
     assert gateway.hosts == ["east", "east", "west", "east", "west", "west"]
     assert session.token == "three"
 

@@ -16,6 +16,8 @@ from ._types import Batch, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Va
 T = TypeVar("T")
 Document = dict[str, Any]
 
+NEW_SESSION = ""
+
 
 @dataclass(frozen=True)
 class Call(Generic[T]):

@@ -6,7 +6,7 @@ from typing import Any, Generic
 
 import httpx
 
-from ._calls import Call, Calls, Document, T, raw_calls, record_calls
+from ._calls import NEW_SESSION, Call, Calls, Document, T, raw_calls, record_calls
 from ._credentials import Credentials, http_options
 from ._errors import TarnError
 from ._gateways import DEFAULT_TIMEOUT, HEADERS, Gateways
@@ -121,6 +121,6 @@ class Session(Dataset[V]):
 
     def _run(self, call: Call[T]) -> T:
         with self._turn:
-            reply = self._client._send(call, self._token)
+            reply = self._client._send(call, self._token or NEW_SESSION)
             self._token = reply["session"]
         return call.parse(reply)

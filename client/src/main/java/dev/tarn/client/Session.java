@@ -11,24 +11,34 @@ import java.util.Arrays;
  * may use it, and {@link #token} carries it to another process or region.
  */
 public final class Session {
+    private final boolean awaitsHandover;
     private long datasetId;
     private long versionFloor;
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
 
     public Session() {
-        this(new SessionToken(0, 0, new long[0]));
+        this(new SessionToken(0, 0, new long[0]), true);
     }
 
-    private Session(SessionToken token) {
+    private Session(SessionToken token, boolean awaitsHandover) {
+        this.awaitsHandover = awaitsHandover;
         datasetId = token.datasetId();
         versionFloor = token.versionFloor();
         positions = token.positions();
     }
 
+    /**
+     * For a caller who didn't ask for a session, and may never read. Its writes end once they are saved, without waiting
+     * for a replica to have them, and its reads do that waiting.
+     */
+    public static Session implicit() {
+        return new Session(new SessionToken(0, 0, new long[0]), false);
+    }
+
     /** Continues a session. Throws INVALID if the token is malformed. */
     public static Session fromToken(String token) {
-        return new Session(SessionToken.parse(token));
+        return new Session(SessionToken.parse(token), true);
     }
 
     /** A URL-safe string for {@link #fromToken}. */
@@ -39,6 +49,10 @@ public final class Session {
     /** One past the offset of the latest write that the session has made or seen in the partition, or 0. */
     public synchronized long position(int partition) {
         return partition < positions.length ? positions[partition] : 0;
+    }
+
+    boolean awaitsHandover() {
+        return awaitsHandover;
     }
 
     /** Fills in the position that each of the partitions must have reached, and returns the version floor. */

@@ -53,7 +53,8 @@ public final class TarnClient implements AutoCloseable {
         Router router = new Router(region, peers, control.follower);
         Commands commands = new Commands(control, loop, transport, lifetime);
         reader = new Reader(loop, transport, control, router, lifetime, random.nextInt());
-        writer = new Writer(loop, log, control, commands, lifetime);
+        writer = new Writer(
+                loop, log, control, commands, new Handover(loop, transport, log, router, lifetime), lifetime);
         admin = new Admin(control, commands, transport, random);
         control.follower.addListener(state -> router.update());
         control.follower.start();

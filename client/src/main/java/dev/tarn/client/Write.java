@@ -9,6 +9,10 @@ import dev.tarn.proto.StreamRecord;
 public final class Write {
     private static final int FORMAT = 1;
 
+    /** Changes no key. */
+    static final StreamRecord HEARTBEAT =
+            StreamRecord.newBuilder().setFormat(FORMAT).setHeartbeat(true).build();
+
     private final StreamRecord record;
 
     private Write(byte[] key, StreamRecord.Builder change) {

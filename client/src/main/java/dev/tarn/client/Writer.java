@@ -49,11 +49,13 @@ final class Writer {
     private final Log log;
     private final ControlView control;
     private final Commands commands;
+    private final Handover handover;
     private final Lifetime lifetime;
     /** By dataset: completes when the last batch in line has been sent or refused. */
     private final Map<String, CompletableFuture<?>> lines = new ConcurrentHashMap<>();
 
-    Writer(Loop loop, Log log, ControlView control, Commands commands, Lifetime lifetime) {
+    Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
+        this.handover = handover;
         this.loop = loop;
         this.log = log;
         this.control = control;
@@ -159,20 +161,22 @@ final class Writer {
                 });
     }
 
+    private CompletableFuture<Void> join(Session session, Dataset dataset, int partition, long position) {
+        CompletableFuture<Void> handedOver =
+                session.awaitsHandover() ? handover.await(dataset, partition, position) : completedFuture(null);
+        return handedOver.thenRun(() -> session.observe(partition, position));
+    }
+
     private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session) {
         Topic topic = Topic.stream(writes.dataset.getId());
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
-            failures.add(append(topic, writes, i).handle((offset, failure) -> {
-                if (failure != null) {
-                    return TarnException.from(failure);
-                }
-                if (session != null) {
-                    session.observe(partition, offset + 1);
-                }
-                return null;
-            }));
+            CompletableFuture<Long> saved = append(topic, writes, i);
+            CompletableFuture<?> done = session == null
+                    ? saved
+                    : saved.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
+            failures.add(done.handle((unused, failure) -> failure == null ? null : TarnException.from(failure)));
         }
         return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(all -> WriteResult.of(

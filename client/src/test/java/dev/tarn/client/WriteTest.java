@@ -20,6 +20,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +145,29 @@ class WriteTest {
         assertThat(read).isNotDone();
         cluster.nodes("east").forEach(node -> node.position = 1);
         cluster.await(read);
+    }
+
+    @Test
+    void aSessionsWriteEndsOnceAReplicaHasIt() {
+        cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
+        cluster.nodes("east").forEach(node -> node.position = 100);
+        List<Write> many = Collections.nCopies(50, PUT);
+        cluster.await(bytes.writeAsync(many, new Session())).requireSaved();
+        loop.runFor(1000);
+        assertThat(logged(1)).as("no heartbeat was needed").isEqualTo(51);
+    }
+
+    @Test
+    void aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped() {
+        cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
+        Session session = new Session();
+        CompletableFuture<WriteResult> write = bytes.writeAsync(List.of(PUT), session);
+        CompletableFuture<WriteResult> unasked = bytes.writeAsync(List.of(PUT), Session.implicit());
+        loop.runFor(100);
+        assertThat(unasked).isCompletedWithValueMatching(WriteResult::saved);
+        cluster.log.setFault(Fault.REPLIES_LOST);
+        assertThat(cluster.await(write).outcome()).isEqualTo(Outcome.UNKNOWN);
+        cluster.await(bytes.getAsync(KEY, ReadOptions.in(session)));
     }
 
     @Test

@@ -91,9 +91,10 @@ final class HttpCalls {
     }
 
     private static Session session(JsonObject body) {
-        return body.has("session") && !body.text("session").isEmpty()
-                ? Session.fromToken(body.text("session"))
-                : new Session();
+        if (!body.has("session")) {
+            return Session.implicit();
+        }
+        return body.text("session").isEmpty() ? new Session() : Session.fromToken(body.text("session"));
     }
 
     /** Converts an array's items, and says which one failed. */

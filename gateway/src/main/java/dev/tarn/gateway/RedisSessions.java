@@ -24,7 +24,7 @@ final class RedisSessions {
         if (entry != null && entry.datasetId() == id) {
             return entry.session();
         }
-        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : new Session();
+        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : Session.implicit();
         put(dataset, session);
         return session;
     }

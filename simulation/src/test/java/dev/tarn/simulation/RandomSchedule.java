@@ -180,7 +180,7 @@ final class RandomSchedule {
     }
 
     private void troubleEveryone() {
-        // Neither the log nor a controller is needed for a read, unless its session has seen what no replica has.
+        // Neither the log nor a controller is needed for a read, unless another fault took what its session has seen.
         simulation.traffic.sessionsMayWait = true;
         long forMs = someTime();
         switch (random.nextInt(severity == Severity.ANYTHING ? 4 : 2)) {

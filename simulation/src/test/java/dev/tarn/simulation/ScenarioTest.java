@@ -6,6 +6,7 @@ import dev.tarn.client.WriteResult;
 import dev.tarn.log.Topic;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Promise;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -154,11 +155,22 @@ class ScenarioTest {
     @Test
     void withoutTheLogReadsGoOnAndNewClientsStart() {
         play(simulation -> {
-            simulation.traffic.sessionsMayWait = true;
             simulation.excuse(Promise.FRESH, null);
             simulation.faults.stopLog(Faults.UNTIL_HEALED);
             simulation.runFor(12_000);
             simulation.readWithNewClient("east");
+        });
+    }
+
+    @Test
+    void sessionsAreServedWhenTheLogStopsWithWritesThatNoReplicaHas() {
+        Schedules.check(1, 10, _ -> Shape.PLAIN.withPartialUpdates(), simulation -> {
+            simulation.runFor(2_000);
+            simulation.excuse(Promise.FRESH, null);
+            simulation.faults.logOutage("all", _ -> true, EnumSet.of(LogCluster.Traffic.RECORDS), Faults.UNTIL_HEALED);
+            simulation.runFor(400);
+            simulation.faults.stopLog(Faults.UNTIL_HEALED);
+            simulation.runFor(12_000);
         });
     }
 

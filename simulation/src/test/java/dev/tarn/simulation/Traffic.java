@@ -129,11 +129,16 @@ final class Traffic {
                         .writeAsync(List.of(Rows.write(key, sent.change(), sent.id())), user.session),
                 result -> {
                     Optional.ofNullable(result.failure()).ifPresent(scheduler::expected);
-                    long offset = result.saved() ? client.log().lastOffset() : Event.NO_OFFSET;
+                    long offset = result.saved() ? savedOffset(client, user, key) : Event.NO_OFFSET;
                     user.positions[(int) key] = Math.max(user.positions[(int) key], (int) offset + 1);
                     record(sent.ended(scheduler.nowMs(), result.outcome(), offset));
                 },
                 failure -> scheduler.check(false, () -> "A write gave no outcome: " + failure.getMessage()));
+    }
+
+    /** A session makes one call at a time, so its write is the latest that it knows. */
+    private long savedOffset(SimClient client, User user, long key) {
+        return user.session == null ? client.log().lastOffset() : user.session.position(world.truth.partition(key)) - 1;
     }
 
     private Change someChange() {

@@ -162,7 +162,8 @@ public final class Traffic {
                 id);
         history.add(sent);
         // A new session has seen this write alone, and so tells its offset.
-        Session session = new Session();
+        boolean mayVisit = visitors.size() < SESSIONS;
+        Session session = mayVisit ? new Session() : Session.implicit();
         int partition = Keys.partition(key, dataset.getSpec().getPartitions());
         inFlight++;
         client.records(plan.dataset())
@@ -171,7 +172,7 @@ public final class Traffic {
                         (result, failure) -> {
                             Outcome outcome = failure == null ? result.outcome() : Outcome.UNKNOWN;
                             history.add(sent.ended(loop.nowMs(), outcome, session.position(partition) - 1));
-                            if (outcome == Outcome.SAVED && visitors.size() < SESSIONS && !stopped) {
+                            if (outcome == Outcome.SAVED && mayVisit && visitors.size() < SESSIONS && !stopped) {
                                 visit(new Visitor(id, session, region, List.of(key), READS_PER_SESSION));
                             }
                             inFlight--;
