@@ -101,6 +101,10 @@
                   <shadedPattern>dev.tarn.spark.shaded.com.fasterxml</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>com.github.benmanes</pattern>
+                  <shadedPattern>dev.tarn.spark.shaded.com.github.benmanes</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>com.google</pattern>
                   <shadedPattern>dev.tarn.spark.shaded.com.google</shadedPattern>
                 </relocation>

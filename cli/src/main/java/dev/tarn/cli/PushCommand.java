@@ -49,6 +49,11 @@ final class PushCommand extends Subcommand {
     @Nullable
     String latestBy;
 
+    @Option(
+            names = "--compress",
+            description = "Store and send the values with zstd, and a dictionary that is trained on the first rows.")
+    boolean compress;
+
     @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
     boolean hold;
 
@@ -61,7 +66,7 @@ final class PushCommand extends Subcommand {
         long expectedBytes = InputFiles.measure(paths);
         try (TarnClient client = connect()) {
             PushJob job = await(PushJob.begin(client, name, time, expectedBytes));
-            report(new FilePush(client.admin(), job, latestBy, this::note).run(paths, sealOptions()));
+            report(new FilePush(client.admin(), job, latestBy, compress, this::note).run(paths, sealOptions()));
         }
     }
 

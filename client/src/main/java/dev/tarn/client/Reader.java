@@ -4,6 +4,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.View;
@@ -11,8 +12,6 @@ import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.records.ValueCodec;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +35,7 @@ final class Reader {
     final RetryBudget budget = new RetryBudget();
 
     private final ControlView control;
+    private final Codings codings;
     private final AtomicInteger salts;
     private final Queue<RunningGet> unswept = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sweepScheduled = new AtomicBoolean();
@@ -46,6 +46,7 @@ final class Reader {
         this.control = control;
         this.router = router;
         this.lifetime = lifetime;
+        codings = new Codings(loop, transport);
         salts = new AtomicInteger(salt);
     }
 
@@ -106,11 +107,45 @@ final class Reader {
         long freshAsOfMs = mayBeOutdated
                 ? Math.min(read.freshAsOfMs, router.currentAsOfMs(route, read.version))
                 : read.freshAsOfMs;
-        Dataset dataset = route.dataset;
+        decode(request, route, new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs));
+    }
+
+    /** Finds out how the version is coded, if any value depends on it. A server decodes what it makes a view of. */
+    private void decode(ReadRequest request, Route route, Answers answers) {
+        int compressed = request.view() == null ? answers.firstCompressed() : -1;
+        if (compressed < 0) {
+            awaitSchemas(request, route.dataset, answers, Codings.UNASKED);
+            return;
+        }
+        CompletableFuture<Codings.Known> known = codings.of(route, answers.version(), answers.partitions()[compressed]);
+        if (!known.isDone()) {
+            failAtDeadline(request);
+        }
+        then(known.exceptionally(failure -> null), request, () -> {
+            if (!known.isCompletedExceptionally()) {
+                awaitSchemas(request, route.dataset, answers, known.join());
+            } else if (!request.result().isDone()) {
+                // The version is gone, or its replicas are.
+                start(request, false);
+            }
+        });
+    }
+
+    private void failAtDeadline(ReadRequest request) {
+        Loop.Timer timer = loop.schedule(
+                Math.max(0, remainingMs(request)),
+                () -> request.result()
+                        .completeExceptionally(new TarnException(
+                                ErrorCode.UNAVAILABLE,
+                                "No replica of " + request.dataset() + " gave its dictionary in time")));
+        var unused = lifetime.bound(request.result()).whenComplete((result, failure) -> timer.cancel());
+    }
+
+    private void awaitSchemas(ReadRequest request, Dataset dataset, Answers answers, Codings.Known base) {
         boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(request.view() instanceof View.Score);
-        int schemas = namesSchemas ? highestSchemaId(read.values) : 0;
+        int schemas = namesSchemas ? highestSchemaId(answers, base) : 0;
         if (schemas <= dataset.getSchemasCount()) {
-            complete(request, batch, read, dataset, freshAsOfMs);
+            complete(request, dataset, answers, base.coding());
             return;
         }
         Function<ClusterState, Dataset> ours =
@@ -118,13 +153,15 @@ final class Reader {
         then(
                 control.await(state -> ours.apply(state).getSchemasCount() >= schemas, remainingMs(request)),
                 request,
-                () -> complete(request, batch, read, ours.apply(control.state()), freshAsOfMs));
+                () -> complete(request, ours.apply(control.state()), answers, base.coding()));
     }
 
-    private static int highestSchemaId(byte[] @Nullable [] values) {
-        int highest = 0;
-        for (byte[] value : values) {
-            if (value != null && value.length > 0) {
+    private static int highestSchemaId(Answers answers, Codings.Known base) {
+        boolean compressed = base.coding().dictionary().isPresent();
+        int highest = compressed ? base.schemas() : 0;
+        for (int key = 0; key < answers.values().length; key++) {
+            byte[] value = answers.values()[key];
+            if (value != null && value.length > 0 && !(compressed && answers.mayBeCompressed(key))) {
                 // Ids below 128 take one byte.
                 highest = Math.max(highest, value[0] >= 0 ? value[0] : ValueCodec.schemaId(ByteBuffer.wrap(value)));
             }
@@ -132,20 +169,22 @@ final class Reader {
         return highest;
     }
 
-    private void complete(ReadRequest request, Batch batch, VersionRead read, Dataset dataset, long freshAsOfMs) {
-        Session session = request.session();
-        if (session != null) {
-            try {
-                session.observe(dataset, read.version, batch.partitions, read.positions);
-            } catch (TarnException takenByAnotherDataset) {
-                request.result().completeExceptionally(takenByAnotherDataset);
-                return;
+    private void complete(ReadRequest request, Dataset dataset, Answers answers, Coding coding) {
+        List<byte @Nullable []> values;
+        try {
+            values = answers.decoded(coding);
+            Session session = request.session();
+            if (session != null) {
+                // Throws if another dataset has taken the session meanwhile.
+                session.observe(dataset, answers.version(), answers.partitions(), answers.positions());
             }
+        } catch (TarnException e) {
+            request.result().completeExceptionally(e);
+            return;
         }
         // One more for the clock's rounding.
-        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - freshAsOfMs);
-        List<byte @Nullable []> values = Collections.unmodifiableList(Arrays.asList(read.values));
-        request.result().complete(new ReadResult<>(values, read.version, lagMs, dataset));
+        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs());
+        request.result().complete(new ReadResult<>(values, answers.version(), lagMs, dataset));
     }
 
     private long remainingMs(ReadRequest request) {

@@ -83,9 +83,13 @@ public final class RecordDataset {
 
     /** Each record is decoded when it is first taken from the result. */
     public CompletableFuture<ReadResult<GenericRecord>> getAllAsync(List<?> keys, ReadOptions options) {
-        return read(keys, view, options)
-                .thenApply(raw -> raw.withValues(new LazyRecords(
-                        raw.values(), decoding.apply(codec(raw.dataset()).values()))));
+        return read(keys, view, options).thenApply(raw -> {
+            ValueReader records = decoding.apply(codec(raw.dataset()).values());
+            return raw.withValues(new LazyValues<>(raw.values().size(), key -> {
+                byte[] value = raw.values().get(key);
+                return value == null ? null : records.toRecord(value);
+            }));
+        });
     }
 
     /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */

@@ -190,6 +190,8 @@ final class FakeCluster implements Transport {
             case COMMAND -> completedFuture(fold(call.getCommand()));
             case DESCRIBE_SERVER -> completedFuture(describe(node));
             case DIGEST -> completedFuture(digest(node, call.getDigest().getPosition()));
+            case FETCH_CODING ->
+                completedFuture(node.coding(call.getFetchCoding().getVersion()));
             default -> throw new AssertionError(call);
         });
     }

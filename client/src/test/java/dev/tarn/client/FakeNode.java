@@ -2,6 +2,8 @@ package dev.tarn.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.proto.BaseCoding;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
@@ -9,6 +11,7 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import java.util.Arrays;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A server or controller whose behaviour a test sets. By default a key's value is "KEY@VERSION". */
@@ -37,9 +40,17 @@ final class FakeNode {
     int gets;
     BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
 
+    int codingCalls;
+    LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();
+
     FakeNode(String name, String region) {
         this.name = name;
         this.region = region;
+    }
+
+    Reply coding(long version) {
+        codingCalls++;
+        return Reply.newBuilder().setBaseCoding(codings.apply(version)).build();
     }
 
     GetReply answer(GetRequest request) {

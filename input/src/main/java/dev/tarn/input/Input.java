@@ -7,12 +7,14 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.records.Row;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
@@ -75,6 +77,26 @@ public final class Input {
      */
     public void read(List<? extends Receiver<Row>> receivers, LongConsumer progress) {
         Scan.run(sources, receivers, progress);
+    }
+
+    /** Gives the first rows to a taker, on several threads, until soon after it has returned false. */
+    public void readWhile(Predicate<Row> taker) {
+        Receiver<Row> receiver = new Receiver<>() {
+            private volatile boolean wantsMore = true;
+
+            @Override
+            public void accept(Row row, Place place) {
+                if (wantsMore && !taker.test(row)) {
+                    wantsMore = false;
+                }
+            }
+
+            @Override
+            public boolean wantsMore() {
+                return wantsMore;
+            }
+        };
+        read(Collections.nCopies(threads(), receiver), bytes -> {});
     }
 
     /**

@@ -6,4 +6,9 @@ public interface Receiver<T> {
 
     /** The rows at hand are through, and the next may be long in coming. */
     default void pause() {}
+
+    /** Asked between chunks of rows. */
+    default boolean wantsMore() {
+        return true;
+    }
 }

@@ -49,7 +49,7 @@ final class Scan<T> {
 
     private void work(Receiver<T> receiver) {
         try {
-            for (OpenFile file = nextInTurn(); file != null; file = nextInTurn()) {
+            for (OpenFile file = nextInTurn(); file != null && receiver.wantsMore(); file = nextInTurn()) {
                 Chunk<T> chunk = file.next();
                 if (chunk == null) {
                     forget(file);

@@ -1,5 +1,7 @@
 package dev.tarn.push;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.ClusterState;
@@ -9,16 +11,18 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
- * {@link #commit} or {@link #abort}. No method blocks, and any thread may call.
+ * {@link #commit} or {@link #abort}. No method but {@link #compress} blocks, and any thread may call.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
  */
@@ -37,8 +41,8 @@ public final class PushJob {
 
     private final Admin admin;
     private final Dataset dataset;
-    private final PushTarget target;
     private final BlockSender sender;
+    private volatile PushTarget target;
     private volatile boolean writing = true;
 
     private PushJob(TarnClient client, Dataset dataset, long pushId) {
@@ -79,9 +83,29 @@ public final class PushJob {
         return target;
     }
 
+    /**
+     * Has the push's values compressed with zstd. It trains the dictionary on the calling thread, for about a second. Call
+     * it once, and wait for the result before starting a task or handing out the {@link #target}. If it fails, abort.
+     */
+    public CompletableFuture<Void> compress(Sample sample) {
+        Coding coding = sample.train();
+        byte[] block = coding.firstBlock().orElseThrow();
+        CompletableFuture<?>[] saved = IntStream.range(0, target.partitions())
+                .mapToObj(partition -> sender.send(partition, block)
+                        .saved()
+                        .thenAccept(offset -> checkState(offset == 0, "The push has been written to already")))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(saved)
+                .thenRun(() -> target = new PushTarget(
+                        target.datasetId(),
+                        target.pushId(),
+                        target.partitions(),
+                        coding.dictionary().orElseThrow()));
+    }
+
     /** Starts an attempt at a task in this process, which buffers up to about {@code bufferBytes}. */
     public TaskWriter newTask(long bufferBytes) {
-        return new TaskWriter(sender, target.partitions(), admin.newId(), bufferBytes);
+        return new TaskWriter(sender, target, admin.newId(), bufferBytes);
     }
 
     /** {@link #seal} and then {@link #awaitDone}. */
@@ -94,7 +118,7 @@ public final class PushJob {
         if (!List.of(options).contains(Option.CONFIRM)) {
             States.checkKeyCount(
                     States.requireDataset(admin.state(), name(), target.datasetId()),
-                    TaskResult.manifest(target.partitions(), results));
+                    TaskResult.manifest(target, results));
         }
     }
 
@@ -102,7 +126,7 @@ public final class PushJob {
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
         SealPush seal = SealPush.newBuilder()
                 .setPushId(target.pushId())
-                .setManifest(TaskResult.manifest(target.partitions(), results))
+                .setManifest(TaskResult.manifest(target, results))
                 .setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(List.of(options).contains(Option.CONFIRM))
                 .build();

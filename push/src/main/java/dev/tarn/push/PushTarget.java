@@ -1,10 +1,29 @@
 package dev.tarn.push;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.batch.Coding;
 import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
 
-/** All that a task needs to know of its push, in whatever process it runs. */
-public record PushTarget(long datasetId, long pushId, int partitions) implements Serializable {
+/**
+ * All that a task needs to know of its push, in whatever process it runs.
+ *
+ * @param dictionary set if the push is compressed
+ */
+public record PushTarget(
+        long datasetId,
+        long pushId,
+        int partitions,
+        @Nullable ByteString dictionary) implements Serializable {
+    public PushTarget(long datasetId, long pushId, int partitions) {
+        this(datasetId, pushId, partitions, null);
+    }
+
+    Coding coding() {
+        return dictionary == null ? Coding.PLAIN : Coding.zstd(dictionary);
+    }
+
     public Topic topic() {
         return Topic.batch(datasetId, pushId);
     }

@@ -1,5 +1,7 @@
 package dev.tarn.push;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.tarn.proto.Manifest;
 import dev.tarn.protocol.batch.BlockTotals;
 import java.io.Serializable;
@@ -8,16 +10,21 @@ import java.util.Collection;
 import java.util.List;
 
 /** What one attempt at a task wrote, all of it saved. It counts only if it is handed to {@link PushJob#seal}. */
-public record TaskResult(long attempt, List<Written> partitions) implements Serializable {
+public record TaskResult(long attempt, boolean compressed, List<Written> partitions) implements Serializable {
     /** The attempt's blocks in a partition lie below {@code endOffset}. */
     public record Written(int partition, BlockTotals totals, long endOffset) implements Serializable {}
 
-    static Manifest manifest(int partitions, Collection<TaskResult> results) {
+    static Manifest manifest(PushTarget target, Collection<TaskResult> results) {
+        int partitions = target.partitions();
+        boolean compressed = target.dictionary() != null;
         BlockTotals[] totals = new BlockTotals[partitions];
         Arrays.fill(totals, BlockTotals.NONE);
         long[] endOffsets = new long[partitions];
+        // Even a partition without keys needs its dictionary, which a checkpoint goes on with.
+        Arrays.fill(endOffsets, compressed ? 1 : 0);
         Manifest.Builder manifest = Manifest.newBuilder();
         for (TaskResult result : results) {
+            checkArgument(result.compressed == compressed, "A task was started before the push was compressed");
             if (!result.partitions.isEmpty()) {
                 manifest.addAttempts(result.attempt);
             }

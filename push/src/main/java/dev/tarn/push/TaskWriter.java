@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.Coding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public final class TaskWriter {
     private static final CompletableFuture<Void> ROOM = CompletableFuture.completedFuture(null);
 
     private final BlockSender sender;
+    private final Coding coding;
     private final long attempt;
     private final long blockBytes;
     private final @Nullable BlockBuilder[] blocks;
@@ -44,10 +46,12 @@ public final class TaskWriter {
      * @param memoryBytes about the most that it holds
      */
     public TaskWriter(Log log, PushTarget target, long attempt, long memoryBytes) {
-        this(new BlockSender(log, target, memoryBytes / 2), target.partitions(), attempt, memoryBytes / 2);
+        this(new BlockSender(log, target, memoryBytes / 2), target, attempt, memoryBytes / 2);
     }
 
-    TaskWriter(BlockSender sender, int partitions, long attempt, long bufferBytes) {
+    TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes) {
+        int partitions = target.partitions();
+        this.coding = target.coding();
         this.sender = sender;
         this.attempt = attempt;
         // Blocks shrink as partitions grow in number. A builder's array is up to twice its content.
@@ -76,8 +80,9 @@ public final class TaskWriter {
             block = new BlockBuilder(attempt);
             blocks[partition] = block;
         }
-        CompletableFuture<Void> room = block.fits(key, value) ? ROOM : send(partition, block);
-        block.add(key, value);
+        byte[] stored = coding.encode(value);
+        CompletableFuture<Void> room = block.fits(key, stored) ? ROOM : send(partition, block);
+        block.add(key, stored);
         boolean full = block.size() >= Math.min(blockBytes, BlockBuilder.TARGET_BYTES);
         return full ? send(partition, block) : room;
     }
@@ -131,6 +136,6 @@ public final class TaskWriter {
                 written.add(new TaskResult.Written(partition, block.totals(), endOffsets.get(partition)));
             }
         }
-        return new TaskResult(attempt, List.copyOf(written));
+        return new TaskResult(attempt, coding.dictionary().isPresent(), List.copyOf(written));
     }
 }

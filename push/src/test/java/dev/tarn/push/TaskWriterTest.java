@@ -37,7 +37,7 @@ class TaskWriterTest {
         TaskResult retried = write(target, 13, 20_000, 30_000);
         TaskResult empty = write(target, 14, 0, 0);
 
-        Manifest manifest = TaskResult.manifest(7, List.of(first, retried, empty));
+        Manifest manifest = TaskResult.manifest(target, List.of(first, retried, empty));
 
         assertThat(manifest.getAttemptsList()).containsExactly(11L, 13L);
         List<Integer> keys = new ArrayList<>();

@@ -12,7 +12,6 @@ import dev.tarn.push.TaskResult;
 import dev.tarn.records.DatasetCodec;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -42,9 +41,9 @@ final class PushWrite implements BatchWrite {
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
         TarnPush push = options.push();
         try {
-            SchemaPlan schemas = new SchemaPlan(push.job.dataset(), Map.of(schema, "The data frame"));
+            SchemaPlan schemas = push.plan(schema);
             running = new Running(push, schemas);
-            return new TaskFactory(push.cluster, push.region, push.job.target(), schemas.dataset(), rows);
+            return new TaskFactory(push, schemas.dataset(), rows);
         } catch (TarnException e) {
             push.abort(e.getMessage());
             throw e;

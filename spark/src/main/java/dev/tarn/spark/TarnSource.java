@@ -37,12 +37,12 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
 
     @Override
     public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> properties) {
-        return new DatasetTable(schema);
+        return new DatasetTable(schema, new WriteOptions(new CaseInsensitiveStringMap(properties)).compress());
     }
 
     // Spark 4.0 has no other way to state a table's schema than the deprecated one.
     @SuppressWarnings("deprecation")
-    private record DatasetTable(StructType schema) implements SupportsWrite {
+    private record DatasetTable(StructType schema, boolean compress) implements SupportsWrite {
         @Override
         public String name() {
             return "tarn";
@@ -50,7 +50,12 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
 
         @Override
         public Set<TableCapability> capabilities() {
-            return EnumSet.of(TableCapability.BATCH_WRITE, TableCapability.TRUNCATE, TableCapability.ACCEPT_ANY_SCHEMA);
+            Set<TableCapability> capabilities = EnumSet.of(
+                    TableCapability.BATCH_WRITE, TableCapability.TRUNCATE, TableCapability.ACCEPT_ANY_SCHEMA);
+            if (compress) {
+                capabilities.add(TableCapability.V1_BATCH_WRITE);
+            }
+            return capabilities;
         }
 
         @Override
@@ -69,6 +74,9 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
         public Write build() {
             if (!overwrite) {
                 throw new IllegalArgumentException("A push replaces a dataset's whole batch: use mode(\"overwrite\")");
+            }
+            if (options.compress()) {
+                return new CompressedWrite(options);
             }
             BatchWrite write = new PushWrite(options, schema);
             return new Write() {

@@ -8,12 +8,14 @@ import dev.tarn.log.Log;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.PushTarget;
+import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.Iterator;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -29,11 +31,11 @@ record TaskFactory(ClusterConfig cluster, String region, PushTarget target, byte
 
     record Finished(TaskResult result) implements WriterCommitMessage {}
 
-    TaskFactory(ClusterConfig cluster, String region, PushTarget target, Dataset dataset, StructType rows) {
+    TaskFactory(TarnPush push, Dataset dataset, StructType rows) {
         this(
-                cluster,
-                region,
-                target,
+                push.cluster,
+                push.region,
+                push.job.target(),
                 Dataset.newBuilder()
                         .setSpec(dataset.getSpec())
                         .addAllSchemas(dataset.getSchemasList())
@@ -51,7 +53,7 @@ record TaskFactory(ClusterConfig cluster, String region, PushTarget target, byte
         return new DataWriter<>() {
             @Override
             public void write(InternalRow row) {
-                Row record = new Row.Avro((GenericRecord) type.toAvro().apply(row));
+                Row record = toRow(type, row);
                 task.put(record.key(codec), record.value(codec));
             }
 
@@ -69,6 +71,21 @@ record TaskFactory(ClusterConfig cluster, String region, PushTarget target, byte
                 log.close();
             }
         };
+    }
+
+    Sample sample(Iterator<InternalRow> partition) {
+        DatasetCodec codec = codec();
+        SparkType type = SparkType.row(rows);
+        Sample sample = new Sample();
+        boolean wantsMore = true;
+        while (wantsMore && partition.hasNext()) {
+            wantsMore = sample.add(toRow(type, partition.next()).value(codec));
+        }
+        return sample;
+    }
+
+    private static Row toRow(SparkType type, InternalRow row) {
+        return new Row.Avro((GenericRecord) type.toAvro().apply(row));
     }
 
     private DatasetCodec codec() {

@@ -3,23 +3,26 @@ package dev.tarn.spark;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The options of a write. A misspelt one is refused, since it might have held a push back. */
 record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
 
+    private static final String COMPRESS = "compress";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> TO_SEAL = List.of("hold", "confirm");
+    private static final List<String> ALWAYS = List.of(COMPRESS, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
         List<String> allowed = begun ? List.of(PUSH) : TO_BEGIN;
         for (String option : given.keySet()) {
-            if (allowed.stream().noneMatch(option::equalsIgnoreCase) && !TO_SEAL.contains(option)) {
+            if (allowed.stream().noneMatch(option::equalsIgnoreCase) && !ALWAYS.contains(option)) {
                 throw new IllegalArgumentException(
-                        "This write takes the options " + allowed + " and " + TO_SEAL + ", not " + option);
+                        "This write takes the options " + allowed + " and " + ALWAYS + ", not " + option);
             }
         }
     }
@@ -31,6 +34,17 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         }
         AsOf asOf = given.containsKey("asOf") ? AsOf.parse(require("asOf")) : AsOf.DEFAULT;
         return new TarnPush(require("cluster"), given.get("user"), given.get("region"), require("dataset"), asOf);
+    }
+
+    boolean compress() {
+        return given.getBoolean(COMPRESS, false);
+    }
+
+    /** The options for writing to a push that has begun, and has its dictionary. */
+    Map<String, String> forBegun(TarnPush push) {
+        Map<String, String> options = new HashMap<>(Map.of(PUSH, push.id()));
+        Arrays.stream(toSeal()).forEach(option -> options.put(option.name(), "true"));
+        return options;
     }
 
     private String require(String option) {

@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -75,6 +76,21 @@ class SparkWriteIT {
                 .toList();
         assertThat(export("faults").stream().sorted().toList()).isEqualTo(expected);
         cluster.tarn("verify", "faults");
+    }
+
+    @Test
+    void aCompressedWriteIsSmallerAndReadsTheSame() throws IOException {
+        create("packed");
+        Dataset<Row> rows = spark.range(0, 600, 1, 6).selectExpr("id", "repeat(concat('row ', id), 100) text");
+        writer(rows, "packed").save();
+        List<String> plain = export("packed");
+
+        writer(rows, "packed").option("compress", true).save();
+
+        assertThat(export("packed")).hasSize(600).containsExactlyInAnyOrderElementsOf(plain);
+        JsonNode versions = cluster.tarn("versions", "packed").get("versions");
+        assertThat(versions.get(1).get("bytes").asLong())
+                .isLessThan(versions.get(0).get("bytes").asLong() / 5);
     }
 
     /** Each fault strikes a task's first attempt at its last row, when most of its blocks are in the log. */

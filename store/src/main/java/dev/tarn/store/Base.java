@@ -8,7 +8,9 @@ import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.protocol.batch.Coding;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ public final class Base implements AutoCloseable {
     private final Path directory;
     private final FrameFile blocks;
     private volatile @Nullable SealedBase sealed;
+    private volatile @Nullable Coding coding;
     private volatile boolean closed;
     private long syncedBytes;
 
@@ -140,6 +143,20 @@ public final class Base implements AutoCloseable {
             Disk.delete(draft);
         }
         sealed = SealedBase.open(blocks.path(), directory.resolve(INDEX));
+    }
+
+    /** How a sealed base stores its values. All other methods, and look-ups, give them as stored. */
+    public Coding coding() {
+        Coding known = coding;
+        if (known == null) {
+            requireSealed();
+            BaseFeed first = read(0, 1);
+            known = first.getBlocksCount() == 0
+                    ? Coding.PLAIN
+                    : Coding.of(Block.parse(first.getBlocks(0).getBlock().toByteArray()));
+            coding = known;
+        }
+        return known;
     }
 
     /** Hands over each key and value of a sealed base, in the order of the batch log. */

@@ -13,6 +13,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.Sample;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
@@ -40,14 +41,16 @@ public final class FilePush {
     private final Admin admin;
     private final PushJob job;
     private final @Nullable String latestBy;
+    private final boolean compress;
     private final Consumer<String> notes;
     private final int threads = Input.threads();
     private volatile boolean sealing;
 
-    public FilePush(Admin admin, PushJob job, @Nullable String latestBy, Consumer<String> notes) {
+    public FilePush(Admin admin, PushJob job, @Nullable String latestBy, boolean compress, Consumer<String> notes) {
         this.admin = admin;
         this.job = job;
         this.latestBy = latestBy;
+        this.compress = compress;
         this.notes = notes;
     }
 
@@ -80,6 +83,9 @@ public final class FilePush {
     private PushResult push(Input input, long bytes, PushJob.Option... options) throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+        if (compress && job.target().dictionary() == null) {
+            await(job.compress(sample(input, codec)));
+        }
         List<TaskResult> results = write(input, bytes, codec);
         job.checkKeyCount(results, options);
         schemas.register(admin);
@@ -89,6 +95,12 @@ public final class FilePush {
         } catch (DuplicateKeyException e) {
             throw explain(e, input, codec);
         }
+    }
+
+    private Sample sample(Input input, DatasetCodec codec) {
+        Sample sample = new Sample();
+        input.readWhile(row -> sample.add(row.value(codec)));
+        return sample;
     }
 
     private List<TaskResult> write(Input input, long bytes, DatasetCodec codec) throws IOException {

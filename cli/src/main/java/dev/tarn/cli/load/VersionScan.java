@@ -21,6 +21,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import java.util.HashSet;
@@ -122,14 +123,18 @@ public final class VersionScan {
         Set<Long> attempts = Set.copyOf(push.getManifest().getAttemptsList());
         PartitionManifest manifest = push.getManifest().getPartitions(partition);
         AtomicReference<BlockTotals> totals = new AtomicReference<>(BlockTotals.NONE);
+        AtomicReference<Coding> coding = new AtomicReference<>();
         read(Topic.batch(dataset.getId(), push.getId()), partition, 0, manifest.getEndOffset(), record -> {
             Block block = Block.parse(record);
+            if (coding.get() == null) {
+                coding.set(Coding.of(block));
+            }
             if (attempts.contains(block.attempt())) {
                 totals.accumulateAndGet(block.totals(), BlockTotals::plus);
                 block.forEach((key, value) -> {
                     if (!except.contains(ByteString.copyFrom(key))
                             && !codec.updates().isUnfinished(value, 0, value.length)) {
-                        output.accept(codec, key, value);
+                        output.accept(codec, key, coding.get().decode(value));
                     }
                 });
             }

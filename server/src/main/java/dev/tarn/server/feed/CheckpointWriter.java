@@ -129,6 +129,8 @@ final class CheckpointWriter {
         if (keysLeft == null) {
             collectStreamedKeys();
             keysLeft = streamedKeys.iterator();
+            // With the source's coding, the source's values can be copied as they are stored.
+            return new Step(source.coding().firstBlock().stream().toList(), null);
         }
         List<byte[]> blocks = new ArrayList<>();
         if (keysLeft.hasNext()) {
@@ -178,7 +180,9 @@ final class CheckpointWriter {
             throw new TarnException(
                     ErrorCode.CONFLICT, "A write below the cut has yet to expire, and a base never does");
         }
-        add(key, value, blocks);
+        // Reads must know an unfinished row without decoding it.
+        boolean unfinished = codec.updates().isUnfinished(value, 0, value.length);
+        add(key, unfinished ? value : source.coding().encode(value), blocks);
     }
 
     private void addFromBase(BaseFeed feed, List<byte[]> blocks) {

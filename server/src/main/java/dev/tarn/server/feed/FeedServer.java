@@ -1,9 +1,11 @@
 package dev.tarn.server.feed;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.FetchBase;
+import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StreamFeed;
@@ -11,6 +13,7 @@ import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
@@ -105,6 +108,21 @@ public final class FeedServer {
                         resources.bulk().work(),
                         () -> reply(base.read(from, resources.sizes().bulkChunk()))),
                 Reply::getSerializedSize);
+    }
+
+    public CompletableFuture<Reply> answer(FetchCoding fetch) {
+        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        HeldVersion version = replica.view().version(fetch.getVersion());
+        if (version == null) {
+            throw lacks("that version");
+        }
+        BaseCoding.Builder reply =
+                BaseCoding.newBuilder().setSchemas(replica.dataset().getSchemasCount());
+        return replica.use(replica.activity(), resources.live().work(), version::coding)
+                .thenApply(coding -> {
+                    coding.dictionary().ifPresent(reply::setDictionary);
+                    return Reply.newBuilder().setBaseCoding(reply).build();
+                });
     }
 
     public CompletableFuture<Reply> answer(Digest digest) {

@@ -30,7 +30,7 @@ final class VersionReader {
             case DELETE -> null;
             case COMPOSED ->
                 Composed.of(entry)
-                        .resolve(version.cut(), inBase(entry.key()), state, codec)
+                        .resolve(version.cut(), decodedInBase(entry.key()), state, codec)
                         .value();
         };
     }
@@ -38,10 +38,16 @@ final class VersionReader {
     /** The same as a checkpoint keeps it. */
     byte @Nullable [] baseValue(StreamEntry entry, StreamState state, DatasetCodec codec) {
         return entry.kind() == StreamEntry.Kind.COMPOSED
-                ? Composed.of(entry).toBaseValue(version.cut(), inBase(entry.key()), state, codec)
+                ? Composed.of(entry).toBaseValue(version.cut(), decodedInBase(entry.key()), state, codec)
                 : value(entry, state, codec);
     }
 
+    private byte @Nullable [] decodedInBase(byte[] key) {
+        byte[] stored = inBase(key);
+        return stored == null ? null : version.decode(stored);
+    }
+
+    /** As the base stores it. */
     byte @Nullable [] inBase(byte[] key) {
         lookup.clear();
         lookup.add(key, 0, key.length, KeyHash.of(key), stream, version.base(), Long.MAX_VALUE);

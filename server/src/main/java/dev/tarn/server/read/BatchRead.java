@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.ReplyCodec;
@@ -205,6 +206,11 @@ final class BatchRead {
         }
         LookupBatch.Result result = read(key);
         if (view != null && result == LookupBatch.Result.FOUND) {
+            if (lookups.streamOffset() < 0
+                    && Coding.mayBeCompressed(lookups.buffer(), lookups.valueStart(), lookups.valueLength())) {
+                writeDecoded(key, out);
+                return;
+            }
             view.remember(slots[key], ByteBuffer.wrap(lookups.buffer(), lookups.valueStart(), lookups.valueLength()));
         }
         long position = lookups.streamOffset() + 1;
@@ -244,6 +250,17 @@ final class BatchRead {
         out.writeBytes(bytes, start, length);
     }
 
+    /** A view needs the record itself. A whole value is sent as it is stored, and the client decodes it. */
+    private void writeDecoded(int key, ByteBuf out) {
+        HeldVersion version = replicaOf(key).version(request.version());
+        if (version == null) {
+            refuse(key, LookupBatch.Result.CLOSED, out);
+        } else {
+            byte[] value = version.decode(lookups.value());
+            writeValue(out, 0, value, 0, value.length);
+        }
+    }
+
     private void writeComposed(int key, ByteBuf out) {
         Composed composed = Composed.parse(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
         Replica replica = replicaOf(key);
@@ -263,7 +280,7 @@ final class BatchRead {
                 refuse(key, result, out);
                 return;
             }
-            baseValue = result == LookupBatch.Result.FOUND ? base.value() : null;
+            baseValue = result == LookupBatch.Result.FOUND ? version.decode(base.value()) : null;
         }
         Composed.Resolved resolved = composed.resolve(version.cut(), baseValue, states[key], source().codec());
         byte[] value = resolved.value();
