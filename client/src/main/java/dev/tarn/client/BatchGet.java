@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * back to an older version if the replicas lack this one and the session allows. Otherwise it pauses and starts over.
  */
 final class BatchGet {
-    /** Past its due time by this much, a part whose server has said nothing at all has failed. */
+    /** A part has failed once its server has said nothing for this much longer than an answer may take. */
     private static final long SILENCE_MS = 250;
     /** Past this age, a part has failed even if its server answers others. */
     private static final long STALL_MS = 2000;
@@ -33,7 +33,7 @@ final class BatchGet {
 
     private final Batch batch;
     private final long deadlineMs;
-    private final RetryBudget budget;
+    private final Admission admission;
     private final List<RegionPace> unreached = new ArrayList<>();
 
     private Route route;
@@ -46,16 +46,18 @@ final class BatchGet {
     private long graceMs;
 
     private long startMs = NEVER;
+    private long distanceMs;
     private boolean backingOff;
+    private boolean metDeadServer;
     private boolean sessionAhead;
     private boolean passedOverStale;
     private @Nullable TarnException lastFailure;
 
-    BatchGet(Batch batch, Route route, long deadlineMs, RetryBudget budget, int salt) {
+    BatchGet(Batch batch, Route route, long deadlineMs, Admission admission, int salt) {
         this.batch = batch;
         this.route = route;
         this.deadlineMs = deadlineMs;
-        this.budget = budget;
+        this.admission = admission;
         this.salt = salt;
         newestVersion = Math.max(route.newestVersion.get(), batch.versionFloor);
         read = new VersionRead(newestVersion, batch.partitions);
@@ -71,6 +73,20 @@ final class BatchGet {
 
     boolean fellBack() {
         return read.version < newestVersion;
+    }
+
+    long startMs() {
+        return startMs;
+    }
+
+    /** The round trip to the farthest region that has answered it. */
+    long distanceMs() {
+        return distanceMs;
+    }
+
+    /** Whether its time goes to a fault, and not to a queue. */
+    boolean awaitsRecovery() {
+        return metDeadServer || (resumeAtMs != NEVER && !backingOff);
     }
 
     void reroute(Route latest) {
@@ -127,6 +143,9 @@ final class BatchGet {
                             + route.dataset.getSpec().getName()
                             + " doesn't have: its token is forged, or the log has lost data. Start a new session");
         }
+        if (part.replica.remote()) {
+            distanceMs = Math.max(distanceMs, part.peer().pace.quickestMs());
+        }
         if (reply.lagMs() > BAD_LAG_MS || isCatchingUp(reply)) {
             part.peer().shunUntil(nowMs + SHUN_MS);
         }
@@ -182,7 +201,8 @@ final class BatchGet {
 
     /** A retry after shedding waits, and is paid for. It starts over, so that it stays in the region. */
     private void backOff(TarnException overloaded, long nowMs) {
-        if (!budget.afterShedding.spend()) {
+        if (!admission.retries.afterShedding.spend()) {
+            admission.onRefusedByServers(nowMs);
             throw overloaded;
         }
         backingOff = true;
@@ -200,19 +220,30 @@ final class BatchGet {
     private void onOverdue(Part part, long nowMs) {
         Peer peer = part.peer();
         long ageMs = nowMs - part.sentMs;
-        boolean silent = peer.silentSince(part.sentMs);
-        boolean dead = silent && ageMs >= peer.pace.patienceMs() + SILENCE_MS;
+        if (ageMs < STALL_MS && peer.pace.isLikeLatest(ageMs)) {
+            part.waitOn(nowMs);
+            return;
+        }
+        long silenceMs = peer.silenceMs(part.sentMs, nowMs);
+        boolean silent = silenceMs >= Math.min(ageMs, peer.pace.patienceMs());
+        boolean dead = silenceMs >= peer.pace.patienceMs() + SILENCE_MS;
+        metDeadServer |= dead;
         peer.suspect(dead ? Penalty.DOWN : silent ? Penalty.SILENT : Penalty.SLOW, nowMs);
         if (silent && part.replica.remote()) {
             unreached.add(peer.pace);
         }
         // Failing over is always allowed; only a hedge needs the budget.
-        if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || budget.hedges.spend()))) {
+        if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || mayHedge(silent)))) {
             read.release(part);
             graceMs = Math.max(graceMs, Math.min(MAX_GRACE_MS, 2 * ageMs));
         } else {
-            part.dueMs = nowMs + Math.max(1, ageMs / 2);
+            part.waitOn(nowMs);
         }
+    }
+
+    /** While reads wait for their turn, a server that is merely slow is no slower than the others. */
+    private boolean mayHedge(boolean silent) {
+        return (silent || !admission.isCrowded()) && admission.retries.hedges.spend();
     }
 
     private void pause(long nowMs) {

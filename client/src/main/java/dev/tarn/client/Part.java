@@ -25,6 +25,11 @@ final class Part {
         return replica.peer();
     }
 
+    /** Looks again once it is half as old again. */
+    void waitOn(long nowMs) {
+        dueMs = nowMs + Math.max(1, (nowMs - sentMs) / 2);
+    }
+
     void add(int key) {
         if (size == keys.length) {
             keys = Arrays.copyOf(keys, 2 * size);

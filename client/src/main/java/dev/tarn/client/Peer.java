@@ -38,8 +38,9 @@ final class Peer {
         return suspicion == Penalty.DOWN;
     }
 
-    boolean silentSince(long timeMs) {
-        return heardMs <= timeMs;
+    /** For how long it has said nothing while it owed an answer. */
+    long silenceMs(long askedMs, long nowMs) {
+        return nowMs - Math.max(heardMs, askedMs);
     }
 
     void heard(long nowMs) {
@@ -83,10 +84,6 @@ final class Peer {
             suspicion = Penalty.DOWN;
             putOffProbe(nowMs);
         } else if (nowMs - sentMs > pace.patienceMs()) {
-            // The first answer after an outage is late, for it includes connecting, perhaps to a new process.
-            if (suspicion == Penalty.DOWN) {
-                probeGapMs = MIN_PROBE_GAP_MS;
-            }
             heard(nowMs);
             putOffProbe(nowMs);
         } else {

@@ -30,7 +30,6 @@ final class Peers {
     private final Transport transport;
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
     private final Map<String, RegionPace> paces = new HashMap<>();
-    private Set<String> warmed = Set.of();
     private Set<String> inService = Set.of();
     private int nextId;
 
@@ -45,7 +44,7 @@ final class Peers {
         return byAddress.computeIfAbsent(server.getAddress(), address -> new Peer(nextId++, address, pace));
     }
 
-    /** Forgets servers that have left, and connects to those of our region that have come up. */
+    /** Forgets servers that have left, and starts afresh with those of our region that enter service. */
     synchronized void update(ClusterState state) {
         byAddress
                 .keySet()
@@ -54,20 +53,15 @@ final class Peers {
                         .collect(Collectors.toSet()));
         Set<String> wasInService = inService;
         inService = new HashSet<>();
-        Set<String> up = new HashSet<>();
         for (Server server : localServers(state)) {
-            if (!server.getDrained()
-                    && inService.add(server.getAddress())
-                    && !wasInService.contains(server.getAddress())) {
-                // It is back, and probes that found it down are by now a second apart.
-                of(server).startAfresh();
-            }
-            up.add(server.getAddress());
-            if (!warmed.contains(server.getAddress())) {
-                transport.warm(server.getAddress());
+            if (!server.getDrained()) {
+                inService.add(server.getAddress());
+                if (!wasInService.contains(server.getAddress())) {
+                    of(server).startAfresh();
+                    transport.warm(server.getAddress());
+                }
             }
         }
-        warmed = up;
     }
 
     /** Completes once each server of our region has answered a probe or failed to. */

@@ -13,8 +13,10 @@ import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.records.ValueCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,11 +34,11 @@ final class Reader {
     final Transport transport;
     final Router router;
     final Lifetime lifetime;
-    final RetryBudget budget = new RetryBudget();
 
     private final ControlView control;
     private final Codings codings;
     private final AtomicInteger salts;
+    private final Map<String, Admission> admissions = new ConcurrentHashMap<>();
     private final Queue<RunningGet> unswept = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sweepScheduled = new AtomicBoolean();
 
@@ -74,6 +76,15 @@ final class Reader {
             return;
         }
         get.start(loop.nowMs());
+    }
+
+    Admission admissionOf(String dataset) {
+        Admission known = admissions.get(dataset);
+        return known != null ? known : admissions.computeIfAbsent(dataset, unused -> new Admission(loop));
+    }
+
+    /** Has the next sweep look at a read that has just been sent. */
+    void watch(RunningGet get) {
         unswept.add(get);
         if (!sweepScheduled.get() && sweepScheduled.compareAndSet(false, true)) {
             loop.schedule(SWEEP_MS, this::sweep);

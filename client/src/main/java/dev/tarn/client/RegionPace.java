@@ -11,16 +11,35 @@ final class RegionPace {
     /** A running estimate of the quantile. Threads may lose each other's updates, which does no harm. */
     private volatile double usualMs;
 
+    private volatile long quickestMs = Long.MAX_VALUE;
+    private volatile long latestMs;
+
     RegionPace(boolean local) {
         usualMs = local ? 2 : 80;
     }
 
     void record(long latencyMs) {
+        if (latencyMs != latestMs) {
+            latestMs = latencyMs;
+        }
+        if (latencyMs < quickestMs) {
+            quickestMs = latencyMs;
+        }
         double before = usualMs;
         double after = Math.max(FLOOR_MS, before * (1 + STEP * (latencyMs > before ? QUANTILE : QUANTILE - 1)));
         if (after != before) {
             usualMs = after;
         }
+    }
+
+    /** The bare round trip, as far as it is known. */
+    long quickestMs() {
+        return Math.min(quickestMs, patienceMs());
+    }
+
+    /** Whether the latest answer took about as long. When a queue builds up, that shows it before the quantile does. */
+    boolean isLikeLatest(long ageMs) {
+        return ageMs < 2 * latestMs;
     }
 
     long patienceMs() {

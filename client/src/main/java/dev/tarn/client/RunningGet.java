@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
@@ -11,16 +12,19 @@ import org.jspecify.annotations.Nullable;
  * Drives a {@link BatchGet} from whichever thread has news: the caller's, a network thread, or the loop's once the
  * request is slow. It decides under its lock, and sends and completes outside it.
  */
-final class RunningGet {
+final class RunningGet implements Admission.Applicant {
     private final Reader reader;
     private final ReadRequest request;
     private final Batch batch;
+    private final Admission admission;
     private final BatchGet get;
     private final List<PartCall> calls = new ArrayList<>();
 
     private volatile boolean ended;
     /** A request gets a timer only once it has outlived a sweep. */
     private boolean swept;
+
+    private boolean hasPlace = true;
 
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
@@ -29,11 +33,26 @@ final class RunningGet {
         this.reader = reader;
         this.request = request;
         batch = new Batch(request, route.dataset);
-        get = new BatchGet(batch, route, request.deadlineMs(), reader.budget, salt);
+        admission = reader.admissionOf(request.dataset());
+        get = new BatchGet(batch, route, request.deadlineMs(), admission, salt);
     }
 
     void start(long nowMs) {
-        reader.budget.earn(step(nowMs, () -> {}));
+        if (!admission.apply(this, nowMs, request.deadlineMs())) {
+            var unused = reader.lifetime.bound(request.result());
+        }
+    }
+
+    @Override
+    public void admit(long nowMs) {
+        admission.retries.earn(step(nowMs, () -> {}));
+        reader.watch(this);
+    }
+
+    @Override
+    public void refuse() {
+        String message = "Reads of " + request.dataset() + " come faster than its servers or its quota allow";
+        request.result().completeExceptionally(TarnException.remote(ErrorCode.OVERLOADED, message));
     }
 
     /** Called once, soon after the start. */
@@ -77,6 +96,9 @@ final class RunningGet {
             if (ended) {
                 letGo();
             }
+            if (hasPlace && (ended || get.awaitsRecovery())) {
+                givePlaceBack(nowMs);
+            }
         }
         if (ending != null) {
             ending.run();
@@ -94,6 +116,15 @@ final class RunningGet {
         }
         calls.addAll(started);
         return started;
+    }
+
+    private void givePlaceBack(long nowMs) {
+        hasPlace = false;
+        if (get.read().complete() && !calls.isEmpty()) {
+            admission.leaveAnswered(nowMs - get.startMs(), get.distanceMs(), nowMs);
+        } else {
+            admission.leave();
+        }
     }
 
     private void letGo() {

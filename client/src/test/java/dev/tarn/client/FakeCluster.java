@@ -173,8 +173,11 @@ final class FakeCluster implements Transport {
 
     @Override
     public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
-        byAddress.get(address).gets += request.keys().length > 0 ? 1 : 0;
-        return deliver(address, timeoutMs, node -> {
+        FakeNode target = byAddress.get(address);
+        target.gets += request.keys().length > 0 ? 1 : 0;
+        long queueMs = request.keys().length > 0 ? target.enqueue(loop.nowMs()) : 0;
+        return deliver(address, queueMs, timeoutMs, node -> {
+            node.chargeQuota(loop.nowMs());
             if (request.datasetId() != 0
                     && States.dataset(feed.state(), request.datasetId()).isEmpty()) {
                 throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
@@ -185,7 +188,7 @@ final class FakeCluster implements Transport {
 
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
-        return deliver(address, timeoutMs, node -> switch (call.getKindCase()) {
+        return deliver(address, 0, timeoutMs, node -> switch (call.getKindCase()) {
             case SYNC_STATE -> feed.answer(call.getSyncState());
             case COMMAND -> completedFuture(fold(call.getCommand()));
             case DESCRIBE_SERVER -> completedFuture(describe(node));
@@ -231,13 +234,13 @@ final class FakeCluster implements Transport {
     }
 
     private <T> CompletableFuture<T> deliver(
-            String address, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
+            String address, long queueMs, long timeoutMs, Function<FakeNode, CompletableFuture<T>> handler) {
         FakeNode node = byAddress.get(address);
         CompletableFuture<T> result = new CompletableFuture<>();
         loop.schedule(
                 timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "Timed out")));
         if (!node.silent) {
-            loop.schedule(node.delayMs + (node.region.equals("east") ? 1 : REMOTE_MS), () -> {
+            loop.schedule(queueMs + node.delayMs + (node.region.equals("east") ? 1 : REMOTE_MS), () -> {
                 CompletableFuture<T> answer = node.failure == null
                         ? completedFuture(node).thenCompose(handler)
                         : CompletableFuture.failedFuture(new TarnException(node.failure, "Planted"));

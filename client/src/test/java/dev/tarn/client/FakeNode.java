@@ -21,6 +21,10 @@ final class FakeNode {
 
     long delayMs;
     boolean silent;
+    /** Gets queue for this. */
+    long workMsPerGet;
+
+    double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
 
     @Nullable
     ErrorCode failure;
@@ -43,6 +47,9 @@ final class FakeNode {
     int codingCalls;
     LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();
 
+    private long busyUntilMs = Long.MIN_VALUE;
+    private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
+
     FakeNode(String name, String region) {
         this.name = name;
         this.region = region;
@@ -51,6 +58,19 @@ final class FakeNode {
     Reply coding(long version) {
         codingCalls++;
         return Reply.newBuilder().setBaseCoding(codings.apply(version)).build();
+    }
+
+    /** Takes on a get, and returns how long it will be until that is done. */
+    long enqueue(long nowMs) {
+        busyUntilMs = Math.max(busyUntilMs, nowMs) + workMsPerGet;
+        return busyUntilMs - nowMs;
+    }
+
+    void chargeQuota(long nowMs) {
+        if (quotaPaidUntilMs > nowMs + 1000) {
+            throw TarnException.remote(ErrorCode.OVERLOADED, "Over the quota");
+        }
+        quotaPaidUntilMs = Math.max(quotaPaidUntilMs, (double) nowMs) + 1000 / allowedGetsPerSecond;
     }
 
     GetReply answer(GetRequest request) {

@@ -152,6 +152,20 @@ class ReadTest {
     }
 
     @Test
+    void aServerThatReturnsToServiceGetsReadsAtOnceHoweverLongItWasDown() {
+        FakeNode server = cluster.node("east-0");
+        server.failure = ErrorCode.UNAVAILABLE;
+        latencies(50);
+        cluster.await(client.admin().setServerDrained(server.name, true));
+        loop.runFor(10_000);
+        server.failure = null;
+        server.gets = 0;
+        cluster.await(client.admin().setServerDrained(server.name, false));
+        latencies(20);
+        assertThat(server.gets).isPositive();
+    }
+
+    @Test
     void prefersReplicasThatDontLag() {
         cluster.node("east-2").lagMs = 60_000;
         latencies(500);

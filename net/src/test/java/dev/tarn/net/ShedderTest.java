@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShedderTest {
-    private static final long REQUEST_NANOS = 50_000;
+    private static final long REQUEST_NANOS = 3_125_000;
 
     private final Shedder shedder = new Shedder();
     private long nowNanos;
@@ -28,9 +28,16 @@ class ShedderTest {
 
     @Test
     void aBurstAndAStarvedProcessLoseNothing() {
-        assertThat(turn(3000, 20 * REQUEST_NANOS)).isEqualTo(3000);
+        assertThat(turn(3000, 1_000_000)).isEqualTo(3000);
         for (int i = 0; i < 100; i++) {
-            assertThat(turn(20, 10_000_000)).isEqualTo(20);
+            assertThat(turn(20, 100_000_000)).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void theQueueThatClientsKeepByThemselvesIsNotCut() {
+        for (int i = 0; i < 400; i++) {
+            assertThat(turn(1000, 100_000)).isEqualTo(1000);
         }
     }
 

@@ -38,6 +38,14 @@ public final class Network implements AutoCloseable {
         for (int from = 0; from < routes.length; from++) {
             for (int to = 0; to < routes.length; to++) {
                 routes[from][to] = new Route();
+            }
+        }
+        resetRoundTrips();
+    }
+
+    void resetRoundTrips() {
+        for (int from = 0; from < routes.length; from++) {
+            for (int to = 0; to < routes.length; to++) {
                 routes[from][to].delayMs = ROUND_TRIP_MS[from][to] / 2;
             }
         }

@@ -125,6 +125,16 @@ public final class Testbed implements AutoCloseable {
         network.setRoundTrip(ms);
     }
 
+    /** For loading data before a measurement. */
+    public void withoutDelay(Runnable work) {
+        network.setRoundTrip(0);
+        try {
+            work.run();
+        } finally {
+            network.resetRoundTrips();
+        }
+    }
+
     /** Runs a command on the cluster from within a region, with this process's output, and returns its exit code. */
     public int runTarnIn(String region, List<String> arguments) throws IOException, InterruptedException {
         ProcessBuilder tarn =

@@ -66,17 +66,26 @@ final class Footprint {
         return String.valueOf(node.process().orElseThrow().pid());
     }
 
+    /** Of this process, as taskset takes them. */
+    static String allowedCpus() {
+        return status("self", "Cpus_allowed_list:");
+    }
+
     private static double status(List<LocalNode> nodes, String field) {
-        double sum = 0;
-        for (LocalNode node : nodes) {
-            try (Stream<String> lines = Files.lines(Path.of("/proc", pid(node), "status"))) {
-                sum += lines.filter(line -> line.startsWith(field))
-                        .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")))
-                        .sum();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        return nodes.stream()
+                .mapToDouble(node -> Double.parseDouble(status(pid(node), field).replaceAll("\\D", "")))
+                .sum();
+    }
+
+    private static String status(String pid, String field) {
+        try (Stream<String> lines = Files.lines(Path.of("/proc", pid, "status"))) {
+            return lines.filter(line -> line.startsWith(field))
+                    .findFirst()
+                    .orElseThrow()
+                    .substring(field.length())
+                    .strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return sum;
     }
 }

@@ -27,7 +27,8 @@ final class Heavy implements AutoCloseable {
     static final String REGION = REGIONS.getFirst();
     static final double P99_LIMIT_MS = 5;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    /** Longer than the client's own, so that it is Tarn that sheds, and not the generator. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Run run;
     private final String name;
@@ -42,7 +43,7 @@ final class Heavy implements AutoCloseable {
         corpus = new Corpus(data);
         target = new TarnTarget(() -> connect(REGION), () -> run.bed().newLog(REGION), name, clients, servers(run));
         target.create(spec.setPartitions(data.partitions()), null);
-        push();
+        run.bed().withoutDelay(this::push);
     }
 
     Heavy(Run run, String name, Workload data, int clients) {

@@ -55,17 +55,18 @@ final class Overload {
     /** The region's servers share one core meanwhile, or no generator on the same machine could overload them. */
     static void threefold(Run run) {
         Workload data = Workload.of(DATA);
-        int cores = Runtime.getRuntime().availableProcessors();
+        String cpus = Footprint.allowedCpus();
         try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
                 Heavy quiet = new Heavy(run, "quiet", data, 1)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
             run.excuse(Promise.SERVED, Heavy.REGION);
-            pin(run, String.valueOf(cores / 2));
-            WindowReport peak = findPeak(run, loud, data);
-            withoutQuota(run, loud, peak);
-            withQuota(run, loud, quiet, peak);
+            pin(run, cpus.replaceFirst(".*\\D", ""));
+            WindowReport sustainable = findSustainable(run, loud, data);
+            WindowReport peak = findPeak(run, loud, sustainable);
+            withoutQuota(run, loud, sustainable, peak);
+            withQuota(run, loud, quiet, sustainable, peak);
         } finally {
-            pin(run, "0-" + (cores - 1));
+            pin(run, cpus);
         }
     }
 
@@ -74,7 +75,7 @@ final class Overload {
     }
 
     /** The last rate at which the region itself answers nearly all reads, with no queue that stands. */
-    private static WindowReport findPeak(Run run, Heavy loud, Workload data) {
+    private static WindowReport findSustainable(Run run, Heavy loud, Workload data) {
         WindowReport best =
                 loud.start(data.at(FIRST_RATE, TRIAL_SECONDS)).join().getFirst();
         run.mark(WindowReport.HEADING);
@@ -90,14 +91,23 @@ final class Overload {
         }
     }
 
+    /** The most that the servers answer. It is well over the sustainable rate, as queued reads share messages. */
+    private static WindowReport findPeak(Run run, Heavy loud, WindowReport sustainable) {
+        run.mark("Saturated");
+        Workload saturating = Workload.of(DATA, rate(4, sustainable), "warmup_seconds = 5", "seconds = 5");
+        return loud.finish(loud.start(saturating)).getFirst();
+    }
+
     /** The overload ends at second 15, so the third window begins 5 s after it. */
-    private static void withoutQuota(Run run, Heavy loud, WindowReport peak) {
+    private static void withoutQuota(Run run, Heavy loud, WindowReport sustainable, WindowReport peak) {
         List<LocalNode> servers = Heavy.servers(run);
         double memoryBefore = Footprint.memoryMb(servers);
         double elsewhereBefore = keysReadElsewhere(run);
         run.mark("Three times the peak");
-        List<WindowReport> windows = loud.finish(loud.start(
-                Workload.of(DATA, threeTimes(peak), "seconds = 30", "read_steps = [{at_second = 15, times = 0.1}]")));
+        String relief = format(
+                "read_steps = [{at_second = 15, times = %f}]",
+                0.1 * sustainable.keysPerSecond() / peak.keysPerSecond());
+        List<WindowReport> windows = loud.finish(loud.start(Workload.of(DATA, rate(3, peak), "seconds = 30", relief)));
         double goodput = (double) windows.getFirst().keysPerSecond() / peak.keysPerSecond();
         double keys = windows.stream()
                 .mapToDouble(window -> 10.0 * window.keysPerSecond())
@@ -115,19 +125,19 @@ final class Overload {
         loud.demandUnharmed("From 5 s after the overload", windows.subList(2, 3));
     }
 
-    private static void withQuota(Run run, Heavy loud, Heavy quiet, WindowReport peak) {
-        long share = peak.keysPerSecond() / 4 / Heavy.servers(run).size();
+    private static void withQuota(Run run, Heavy loud, Heavy quiet, WindowReport sustainable, WindowReport peak) {
+        long share = sustainable.keysPerSecond() / 4 / Heavy.servers(run).size();
         Quota quota = Quota.newBuilder().setKeysPerSecond(share).build();
         run.await("The quota", run.client(Heavy.REGION).admin().setQuota(loud.name(), quota));
-        run.mark("Three times the peak, against a quota of a quarter of it");
+        run.mark("Three times the peak, against a quota of a quarter of the sustainable rate");
         String timing = "warmup_seconds = 3\nseconds = 10";
         CompletableFuture<List<WindowReport>> bystander = quiet.start(Workload.of(DATA, timing));
-        loud.finish(loud.start(Workload.of(DATA, threeTimes(peak), timing)));
+        loud.finish(loud.start(Workload.of(DATA, rate(3, peak), timing)));
         quiet.demandUnharmed("Another dataset", quiet.finish(bystander));
     }
 
-    private static String threeTimes(WindowReport peak) {
-        return "reads_per_second = " + 3 * peak.keysPerSecond() / BATCH_KEYS;
+    private static String rate(int times, WindowReport window) {
+        return "reads_per_second = " + times * window.keysPerSecond() / BATCH_KEYS;
     }
 
     private static double keysReadElsewhere(Run run) {

@@ -1,0 +1,137 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** All times here are simulated. A read takes two of a region's four servers. */
+class OverloadTest {
+    private static final List<byte[]> KEYS = keys(24);
+    /** When each server takes 2 ms for a get. */
+    private static final int CAPACITY = 1000;
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final Loop loop = cluster.loop;
+    private final List<Long> answeredInMs = new ArrayList<>();
+    private final List<Long> refusedInMs = new ArrayList<>();
+    private List<TarnClient> clients = List.of(cluster.connect());
+    private ReadOptions options = ReadOptions.DEFAULT;
+
+    private CompletableFuture<?> read(TarnClient client) {
+        return client.raw("d").getAllAsync(KEYS, options);
+    }
+
+    /** Leaves the reads that ended meanwhile in the two lists, sorted. Any other failure is in neither. */
+    private void offer(int perSecond, int seconds) {
+        answeredInMs.clear();
+        refusedInMs.clear();
+        long beginMs = loop.nowMs();
+        for (int i = 0; i < perSecond * seconds; i++) {
+            cluster.loop.runFor(beginMs + 1000L * i / perSecond - loop.nowMs());
+            long startMs = loop.nowMs();
+            var unused = read(clients.get(i % clients.size())).whenComplete((result, failure) -> {
+                if (failure == null) {
+                    answeredInMs.add(loop.nowMs() - startMs);
+                } else if (TarnException.from(failure).code() == ErrorCode.OVERLOADED) {
+                    refusedInMs.add(loop.nowMs() - startMs);
+                }
+            });
+        }
+        answeredInMs.sort(null);
+        refusedInMs.sort(null);
+    }
+
+    private static long p99(List<Long> sorted) {
+        return sorted.get(sorted.size() * 99 / 100);
+    }
+
+    private void limitServers() {
+        cluster.nodes("").forEach(node -> node.workMsPerGet = 2);
+    }
+
+    private void assertThreefoldLoadIsCutAndForgotten(long slowestMs) {
+        limitServers();
+        offer(3 * CAPACITY, 6);
+        int abroad = cluster.gets("") - cluster.gets("east");
+        offer(3 * CAPACITY, 2);
+        assertThat(answeredInMs.size()).isGreaterThan(2 * CAPACITY * 9 / 10);
+        assertThat(p99(answeredInMs)).isLessThan(slowestMs);
+        assertThat(p99(refusedInMs)).isLessThan(30);
+        assertThat(cluster.gets("") - cluster.gets("east")).isEqualTo(abroad);
+
+        offer(CAPACITY / 3, 2);
+        offer(CAPACITY / 3, 1);
+        assertThat(refusedInMs).isEmpty();
+        assertThat(p99(answeredInMs)).isLessThan(10);
+    }
+
+    @Test
+    void oneClientsExcessIsRefusedAtOnceAndTheRestIsAnswered() {
+        assertThreefoldLoadIsCutAndForgotten(100);
+    }
+
+    @Test
+    void manyClientsEachTakeTheirShare() {
+        clients = Stream.generate(cluster::connect).limit(50).toList();
+        assertThreefoldLoadIsCutAndForgotten(400);
+    }
+
+    @Test
+    void readsWithShortTimeoutsDontSpendThemWaiting() {
+        options = options.withTimeout(Duration.ofMillis(100));
+        assertThreefoldLoadIsCutAndForgotten(100);
+    }
+
+    @Test
+    void aBurstOfMoreThanASecondsWorkLosesNothing() {
+        limitServers();
+        Stream.generate(() -> read(clients.get(0))).limit(2 * CAPACITY).toList().forEach(cluster::await);
+    }
+
+    @Test
+    void distantServersAndOnesThatAreSlowWithoutAQueueRefuseNothing() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        offer(5000, 4);
+        assertThat(refusedInMs).isEmpty();
+        assertThat(p99(answeredInMs)).isEqualTo(FakeCluster.REMOTE_MS);
+
+        cluster.await(clients.get(0).admin().setRegionDrained("east", false));
+        cluster.nodes("east").forEach(node -> node.delayMs = 80);
+        offer(100, 20);
+        assertThat(refusedInMs).isEmpty();
+    }
+
+    @Test
+    void readsOverAQuotaAreMostlyNotSentAndReturnWhenItIsRaised() {
+        cluster.nodes("east").forEach(node -> node.allowedGetsPerSecond = 100);
+        offer(2400, 5);
+        int sent = cluster.gets("");
+        offer(2400, 5);
+        assertThat(answeredInMs.size()).isBetween(850, 1200);
+        assertThat(cluster.gets("") - sent).isLessThan(2 * 1300);
+
+        cluster.nodes("east").forEach(node -> node.allowedGetsPerSecond = Double.POSITIVE_INFINITY);
+        offer(2400, 6);
+        offer(2400, 1);
+        assertThat(refusedInMs).isEmpty();
+    }
+
+    @Test
+    void closingFailsTheReadsThatWait() {
+        limitServers();
+        List<CompletableFuture<?>> reads = Stream.<CompletableFuture<?>>generate(() -> read(clients.get(0)))
+                .limit(1500)
+                .toList();
+        clients.get(0).close();
+        assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+}
