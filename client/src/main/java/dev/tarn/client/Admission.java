@@ -31,6 +31,7 @@ final class Admission {
     private record Waiting(Applicant applicant, long sinceMs, long patienceMs) {}
 
     final RetryBudget retries = new RetryBudget();
+    final HotKeys hotKeys = new HotKeys();
 
     private final Loop loop;
     private final ReadWindow window = new ReadWindow();

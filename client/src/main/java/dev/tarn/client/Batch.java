@@ -35,6 +35,16 @@ final class Batch {
         versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
     }
 
+    /** The key, if this asks for one whole value. */
+    byte @Nullable [] loneKey() {
+        return keys.length == 1 && view == null ? keys[0] : null;
+    }
+
+    /** Whether any answer to this would suit the other's session too. Both ask for the same lone key. */
+    boolean demandsAllThat(Batch other) {
+        return versionFloor >= other.versionFloor && minPositions[0] >= other.minPositions[0];
+    }
+
     GetRequest requestFor(Part part, long version) {
         if (part.size == keys.length) {
             return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view);

@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  * request is slow. It decides under its lock, and sends and completes outside it.
  */
 final class RunningGet implements Admission.Applicant {
+    /** Two ticks of the clock, so that at least one whole millisecond has passed. */
+    private static final long SLOW_MS = 2;
+
     private final Reader reader;
     private final ReadRequest request;
+    private final Route firstRoute;
     private final Batch batch;
     private final Admission admission;
     private final BatchGet get;
@@ -24,7 +28,8 @@ final class RunningGet implements Admission.Applicant {
     /** A request gets a timer only once it has outlived a sweep. */
     private boolean swept;
 
-    private boolean hasPlace = true;
+    private volatile boolean hasPlace = true;
+    private volatile @Nullable SharedRead shared;
 
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
@@ -32,15 +37,70 @@ final class RunningGet implements Admission.Applicant {
     RunningGet(Reader reader, ReadRequest request, Route route, int salt) {
         this.reader = reader;
         this.request = request;
+        firstRoute = route;
         batch = new Batch(request, route.dataset);
         admission = reader.admissionOf(request.dataset());
         get = new BatchGet(batch, route, request.deadlineMs(), admission, salt);
     }
 
     void start(long nowMs) {
+        byte[] key = batch.loneKey();
+        SharedRead hot = key == null ? null : admission.hotKeys.find(key, nowMs);
+        if (hot != null) {
+            if (hot.join(this)) {
+                return;
+            }
+            lead(hot.key);
+        }
+        startAlone(nowMs);
+    }
+
+    private void startAlone(long nowMs) {
         if (!admission.apply(this, nowMs, request.deadlineMs())) {
             var unused = reader.lifetime.bound(request.result());
         }
+    }
+
+    /** Given that both want the same key. */
+    boolean canAnswer(RunningGet later) {
+        return firstRoute == later.firstRoute
+                && request.deadlineMs() <= later.request.deadlineMs()
+                && batch.demandsAllThat(later.batch);
+    }
+
+    private void lead(byte[] key) {
+        SharedRead led = new SharedRead(key, this);
+        shared = led;
+        admission.hotKeys.put(led);
+        var unused = request.result().whenComplete((result, failure) -> dismissFollowers());
+    }
+
+    private void leadIfSlow(long nowMs) {
+        byte[] key = batch.loneKey();
+        if (key != null
+                && shared == null
+                && hasPlace
+                && nowMs - get.startMs() >= SLOW_MS
+                && admission.hotKeys.hasRoomFor(key, nowMs)) {
+            lead(key);
+        }
+    }
+
+    private List<RunningGet> takeFollowers() {
+        SharedRead led = shared;
+        return led == null ? List.of() : led.end(reader.loop.nowMs());
+    }
+
+    /** What fails or holds up this read, such as its session, may not concern them. */
+    private void dismissFollowers() {
+        takeFollowers().forEach(follower -> follower.startAlone(reader.loop.nowMs()));
+    }
+
+    private void finish(Route route, VersionRead read, boolean mayBeOutdated) {
+        for (RunningGet follower : takeFollowers()) {
+            reader.finish(follower.request, route, follower.batch, read.copy(), mayBeOutdated);
+        }
+        reader.finish(request, route, batch, read, mayBeOutdated);
     }
 
     @Override
@@ -60,6 +120,7 @@ final class RunningGet implements Admission.Applicant {
         if (!ended) {
             var unused = reader.lifetime.bound(request.result());
             onTimer();
+            leadIfSlow(reader.loop.nowMs());
         }
     }
 
@@ -77,6 +138,7 @@ final class RunningGet implements Admission.Applicant {
         VersionRead read;
         List<PartCall> started = List.of();
         Runnable ending;
+        boolean heldUp;
         synchronized (this) {
             if (ended) {
                 return 0;
@@ -96,12 +158,15 @@ final class RunningGet implements Admission.Applicant {
             if (ended) {
                 letGo();
             }
-            if (hasPlace && (ended || get.awaitsRecovery())) {
+            heldUp = get.awaitsRecovery();
+            if (hasPlace && (ended || heldUp)) {
                 givePlaceBack(nowMs);
             }
         }
         if (ending != null) {
             ending.run();
+        } else if (heldUp) {
+            dismissFollowers();
         }
         for (PartCall call : started) {
             send(call, read.version, nowMs);
@@ -140,7 +205,7 @@ final class RunningGet implements Admission.Applicant {
         Route route = get.route();
         if (read.complete()) {
             boolean mayBeOutdated = get.fellBack() || batch.partitions.length == 0;
-            return () -> reader.finish(request, route, batch, read, mayBeOutdated);
+            return () -> finish(route, read, mayBeOutdated);
         }
         if (request.result().isDone() || reader.lifetime.closed()) {
             throw Lifetime.closedError();

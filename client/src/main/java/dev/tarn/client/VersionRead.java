@@ -57,6 +57,17 @@ final class VersionRead {
         return unanswered == 0;
     }
 
+    /** Of a complete read, with values of its own. */
+    VersionRead copy() {
+        VersionRead copy = new VersionRead(version, partitions);
+        copy.freshAsOfMs = freshAsOfMs;
+        for (int key = 0; key < values.length; key++) {
+            byte[] value = values[key];
+            copy.answer(key, value == null ? null : value.clone(), positions[key]);
+        }
+        return copy;
+    }
+
     boolean hasUnsent() {
         return !unsent.isEmpty();
     }

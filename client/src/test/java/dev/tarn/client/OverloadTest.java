@@ -8,8 +8,11 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,10 +27,11 @@ class OverloadTest {
     private final List<Long> answeredInMs = new ArrayList<>();
     private final List<Long> refusedInMs = new ArrayList<>();
     private List<TarnClient> clients = List.of(cluster.connect());
+    private Supplier<List<byte[]>> nextKeys = () -> KEYS;
     private ReadOptions options = ReadOptions.DEFAULT;
 
     private CompletableFuture<?> read(TarnClient client) {
-        return client.raw("d").getAllAsync(KEYS, options);
+        return client.raw("d").getAllAsync(nextKeys.get(), options);
     }
 
     /** Leaves the reads that ended meanwhile in the two lists, sorted. Any other failure is in neither. */
@@ -123,6 +127,40 @@ class OverloadTest {
         offer(2400, 6);
         offer(2400, 1);
         assertThat(refusedInMs).isEmpty();
+    }
+
+    @Test
+    void aKeyThatIsReadFarMoreThanItsReplicasCouldAnswerSlowsNothing() {
+        limitServers();
+        Random random = new Random(1);
+        List<byte[]> all = keys(1000);
+        nextKeys = () -> List.of(all.get(random.nextInt(100) == 0 ? random.nextInt(all.size()) : 0));
+        offer(20 * CAPACITY, 1);
+        offer(20 * CAPACITY, 1);
+        assertThat(answeredInMs.size()).isGreaterThan(19 * CAPACITY);
+        assertThat(p99(answeredInMs)).isLessThan(6);
+    }
+
+    @Test
+    void aSharedAnswerIsACopyAndNeverOlderThanTheSessionAllows() {
+        cluster.nodes("east").forEach(node -> node.delayMs = 3);
+        RawDataset dataset = clients.get(0).raw("d");
+        byte[] key = KEYS.get(0);
+        var slow = dataset.getAsync(key, options);
+        cluster.loop.runFor(3);
+        var joined = dataset.getAsync(key, options);
+        assertThat(cluster.gets("")).isEqualTo(1);
+        long[] floors = new long[FakeCluster.PARTITIONS];
+        Arrays.fill(floors, 5);
+        var ahead = dataset.getAsync(key, ReadOptions.in(Session.fromToken(new SessionToken(1, 1, floors).encode())));
+        var behindIt = dataset.getAsync(key, options);
+
+        assertThat(cluster.await(joined).value()).isEqualTo(cluster.await(slow).value());
+        assertThat(joined.join().value()).isNotSameAs(slow.join().value());
+        assertThat(joined.join().lagMs()).isEqualTo(slow.join().lagMs());
+        assertThat(cluster.await(behindIt).value()).isEqualTo(slow.join().value());
+        assertThat(ahead).isNotDone();
+        cluster.assertFails(ahead, ErrorCode.SESSION_AHEAD);
     }
 
     @Test
