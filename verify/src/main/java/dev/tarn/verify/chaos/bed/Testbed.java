@@ -148,6 +148,20 @@ public final class Testbed implements AutoCloseable {
         return tarn.inheritIO().start().waitFor();
     }
 
+    /** Runs a class of this program from within a region. Its arguments are the cluster file, the region and one more. */
+    public String[] javaCommand(String region, Class<?> main, String argument) {
+        return new String[] {
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djdk.net.hosts.file=" + hostsFile(region),
+            "-cp",
+            System.getProperty("java.class.path"),
+            main.getName(),
+            cluster.file().toString(),
+            region,
+            argument
+        };
+    }
+
     public LocalCluster cluster() {
         return cluster;
     }
