@@ -6,11 +6,14 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** How to read. Start from {@link #DEFAULT} or {@link #in}. */
-public record ReadOptions(@Nullable Session session, Duration timeout) {
+public record ReadOptions(
+        @Nullable Session session,
+        Duration timeout,
+        @Nullable ReadCache cache) {
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     /** No session, and a timeout that outlasts a failover of the log. */
-    public static final ReadOptions DEFAULT = new ReadOptions(null, Duration.ofSeconds(10));
+    public static final ReadOptions DEFAULT = new ReadOptions(null, Duration.ofSeconds(10), null);
 
     public ReadOptions {
         if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(MAX_TIMEOUT) > 0) {
@@ -20,10 +23,15 @@ public record ReadOptions(@Nullable Session session, Duration timeout) {
 
     /** Reads never go back on what the session has seen. */
     public static ReadOptions in(Session session) {
-        return new ReadOptions(session, DEFAULT.timeout);
+        return new ReadOptions(session, DEFAULT.timeout, null);
     }
 
     public ReadOptions withTimeout(Duration timeout) {
-        return new ReadOptions(session, timeout);
+        return new ReadOptions(session, timeout, cache);
+    }
+
+    /** See {@link TarnClient#newCache}. Scores never come from a cache. */
+    public ReadOptions withCache(ReadCache cache) {
+        return new ReadOptions(session, timeout, cache);
     }
 }

@@ -7,11 +7,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A batch-get as the caller asked for it. */
+/**
+ * A batch-get.
+ *
+ * @param cached set if these keys are only what a cache lacked of the caller's
+ */
 record ReadRequest(
         String dataset,
         Function<Dataset, List<byte[]>> keys,
         @Nullable View view,
         @Nullable Session session,
+        @Nullable ReadCache cache,
+        @Nullable CachedRead cached,
         long deadlineMs,
-        CompletableFuture<ReadResult<byte[]>> result) {}
+        CompletableFuture<ReadResult<byte[]>> result) {
+
+    /** As the caller asked for it. */
+    ReadRequest whole() {
+        return cached == null ? this : cached.whole;
+    }
+}

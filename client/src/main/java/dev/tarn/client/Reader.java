@@ -55,17 +55,33 @@ final class Reader {
     CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
         long deadlineMs = loop.nowMs() + options.timeout().toMillis();
-        ReadRequest request =
-                new ReadRequest(name, keys, view, options.session(), deadlineMs, new CompletableFuture<>());
+        ReadCache cache = view instanceof View.Score ? null : options.cache();
+        if (cache != null && cache.owner != this) {
+            return CompletableFuture.failedFuture(
+                    new TarnException(ErrorCode.INVALID, "The cache is another client's"));
+        }
+        ReadRequest request = new ReadRequest(
+                name, keys, view, options.session(), cache, null, deadlineMs, new CompletableFuture<>());
         start(request, false);
         return request.result();
     }
 
     /** A request that doesn't fit our state may fit a newer one, so it is refused only once we have synced. */
     void start(ReadRequest request, boolean synced) {
+        start(request.whole(), synced, !lifetime.closed());
+    }
+
+    private void start(ReadRequest request, boolean synced, boolean mayHitCache) {
         RunningGet get;
         try {
-            get = new RunningGet(this, request, route(request.dataset()), salts.getAndIncrement());
+            Route route = route(request.dataset());
+            ReadCache cache = request.cache();
+            CachedRead cached = cache == null ? null : new CachedRead(cache, request, route, loop.nowMs(), mayHitCache);
+            if (cached != null && !cached.needsServers()) {
+                decode(cached.rest(), route, cached.answers());
+                return;
+            }
+            get = new RunningGet(this, cached == null ? request : cached.rest(), route, salts.getAndIncrement());
         } catch (RuntimeException e) {
             TarnException refusal = TarnException.from(e);
             if (!synced && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID)) {
@@ -118,7 +134,17 @@ final class Reader {
         long freshAsOfMs = mayBeOutdated
                 ? Math.min(read.freshAsOfMs, router.currentAsOfMs(route, read.version))
                 : read.freshAsOfMs;
-        decode(request, route, new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs));
+        Answers fetched = new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs);
+        CachedRead cached = request.cached();
+        if (cached != null && !cached.agreesWith(fetched)) {
+            start(cached.whole, false, false);
+            return;
+        }
+        try {
+            decode(request, route, cached == null ? fetched : cached.merge(fetched));
+        } catch (TarnException e) {
+            request.result().completeExceptionally(e);
+        }
     }
 
     /** Finds out how the version is coded, if any value depends on it. A server decodes what it makes a view of. */
@@ -185,9 +211,15 @@ final class Reader {
         try {
             values = answers.decoded(coding);
             Session session = request.session();
+            CachedRead cached = request.cached();
             if (session != null) {
                 // Throws if another dataset has taken the session meanwhile.
-                session.observe(dataset, answers.version(), answers.partitions(), answers.positions());
+                session.observe(
+                        dataset,
+                        answers.version(),
+                        answers.partitions(),
+                        answers.positions(),
+                        cached == null ? null : cached.hashes);
             }
         } catch (TarnException e) {
             request.result().completeExceptionally(e);

@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -16,6 +17,9 @@ public final class Session {
     private long versionFloor;
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
+
+    /** Kept from the first read through a cache on. A token leaves it out, which only costs hits. */
+    private @Nullable KeyFloors keyFloors;
 
     public Session() {
         this(new SessionToken(0, 0, new long[0]), true);
@@ -64,17 +68,36 @@ public final class Session {
         return versionFloor;
     }
 
-    synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
+    /** Fills in what a cache's entry for each key must reflect, which is often less than {@link #floors} says. */
+    synchronized void keyFloors(int[] partitions, long[] keyHashes, long[] floors) {
+        if (keyFloors == null) {
+            keyFloors = new KeyFloors(positions);
+        }
+        for (int i = 0; i < partitions.length; i++) {
+            floors[i] = keyFloors.of(partitions[i], keyHashes[i]);
+        }
+    }
+
+    /** @param keyHashes if the read knows them */
+    synchronized void observe(
+            Dataset dataset, long version, int[] partitions, long[] seenPositions, long @Nullable [] keyHashes) {
         bind(dataset);
         versionFloor = Math.max(versionFloor, version);
         for (int i = 0; i < partitions.length; i++) {
             positions[partitions[i]] = Math.max(positions[partitions[i]], seenPositions[i]);
+        }
+        if (keyFloors != null) {
+            keyFloors.observe(partitions, seenPositions, keyHashes);
+            keyFloors = keyFloors.isFull() ? null : keyFloors;
         }
     }
 
     /** For a session that is bound. */
     synchronized void observe(int partition, long position) {
         positions[partition] = Math.max(positions[partition], position);
+        if (keyFloors != null) {
+            keyFloors.raise(partition, position);
+        }
     }
 
     /** Ties a new session to the dataset. */

@@ -151,6 +151,16 @@ public final class TarnClient implements AutoCloseable {
         return new RecordDataset(dataset, reader, writer);
     }
 
+    /**
+     * A cache for those of this client's reads that name it in their options, of any datasets.
+     *
+     * @param maxLag an answer is used until it may lack changes this old: up to 5 s. Servers' own lag, which is up to
+     *     about a second, counts toward it
+     */
+    public ReadCache newCache(long maxBytes, Duration maxLag) {
+        return new ReadCache(reader, maxBytes, maxLag);
+    }
+
     public ClusterConfig cluster() {
         return cluster;
     }

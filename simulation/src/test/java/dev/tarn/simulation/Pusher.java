@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
@@ -62,7 +63,7 @@ final class Pusher {
                 .thenCompose(job -> {
                     world.history.add(
                             new Event.PushBegun(job.target().pushId(), Rows.KEYS, startMs, world.scheduler.nowMs()));
-                    return write(job).thenCompose(results -> finish(job, results));
+                    return compress(job).thenCompose(_ -> write(job)).thenCompose(results -> finish(job, results));
                 })
                 .whenComplete((result, failure) -> {
                     String outcome = failure == null
@@ -76,6 +77,13 @@ final class Pusher {
     void die() {
         client.process().kill();
         ended.complete(null);
+    }
+
+    private CompletableFuture<Void> compress(PushJob job) {
+        if (!world.compressing || world.oneIn(4)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return job.compress(new Sample());
     }
 
     private CompletableFuture<List<TaskResult>> write(PushJob job) {

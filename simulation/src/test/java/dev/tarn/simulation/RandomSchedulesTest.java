@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,22 @@ class RandomSchedulesTest {
         long simulatedMs = Schedules.check(first, count, Shape::draw, RandomSchedule::run);
         System.out.printf(
                 "%d schedules from seed %d passed, in %d simulated seconds%n", count, first, simulatedMs / 1000);
+    }
+
+    @Test
+    void cachesAndCompressionKeepThePromises() {
+        LongAdder hits = new LongAdder();
+        Schedules.check(
+                Long.getLong("simulation.seed", 1),
+                Long.getLong("simulation.schedules", 2_000) / 10,
+                Shape::draw,
+                simulation -> {
+                    simulation.traffic.caching = true;
+                    simulation.world.compressing = true;
+                    RandomSchedule.run(simulation);
+                    hits.add(simulation.traffic.cacheHits());
+                });
+        assertThat(hits.sum()).isPositive();
     }
 
     @Test

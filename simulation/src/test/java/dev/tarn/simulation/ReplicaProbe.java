@@ -1,5 +1,7 @@
 package dev.tarn.simulation;
 
+import com.google.protobuf.ByteString;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
@@ -87,7 +89,11 @@ final class ReplicaProbe {
             if (reply.outcomes()[i] != GetReply.Outcome.FOUND && reply.outcomes()[i] != GetReply.Outcome.ABSENT) {
                 return Optional.empty();
             }
-            Answer row = Rows.decode(keys[i], reply.values()[i]);
+            byte[] stored = reply.values()[i];
+            boolean coded = world.compressing && stored != null && reply.positions()[i] == 0;
+            // A simulated push is too small for a dictionary.
+            Answer row =
+                    Rows.decode(keys[i], coded ? Coding.zstd(ByteString.EMPTY).decode(stored) : stored);
             int promised = Math.max(sessionPosition, truth.positionAt(keys[i], freshAsOfMs));
             if (truth.firstPositionShowing(truth.version(), row, promised) == Truth.NOWHERE) {
                 throw new AssertionError(server + " has " + row + ", which no position from " + promised + " on gives");

@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.client.ReadCache;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -12,9 +13,12 @@ import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Keys;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,10 +35,14 @@ final class Traffic {
     /** Whether the faults may keep every replica that can be reached behind a session. */
     boolean sessionsMayWait;
 
+    /** Whether reads go through their client's cache, all but the last ones. */
+    boolean caching;
+
     private final World world;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final List<SimClient> clients = new ArrayList<>();
+    private final Map<SimClient, ReadCache> caches = new HashMap<>();
     private long writes;
 
     private boolean stopped;
@@ -73,6 +81,10 @@ final class Traffic {
         }
     }
 
+    long cacheHits() {
+        return caches.values().stream().mapToLong(ReadCache::hits).sum();
+    }
+
     void stop() {
         stopped = true;
     }
@@ -95,7 +107,10 @@ final class Traffic {
     /** Often at once, since that is when the next replica is likeliest to be behind the last. */
     private void wander(User user) {
         if (!stopped) {
-            user.session = Session.fromToken(requireNonNull(user.session).token());
+            // A token drops what a session knows of single keys, on which a cache relies.
+            if (!caching || world.oneIn(8)) {
+                user.session = Session.fromToken(requireNonNull(user.session).token());
+            }
             SimClient client = world.pick(clients);
             CompletableFuture<?> request = world.oneIn(5) ? write(client, user) : read(client, user, someKeys(), false);
             long gapMs = world.oneIn(2) ? 0 : random.nextLong(1_000);
@@ -151,6 +166,10 @@ final class Traffic {
     private CompletableFuture<?> read(SimClient client, User user, long[] keys, boolean settled) {
         long startMs = scheduler.nowMs();
         ReadOptions options = user.session == null ? ReadOptions.DEFAULT : ReadOptions.in(user.session);
+        if (caching && !settled) {
+            options = options.withCache(
+                    caches.computeIfAbsent(client, _ -> client.tarn().newCache(1 << 20, Duration.ofSeconds(5))));
+        }
         return track(
                 client.tarn()
                         .raw(Rows.DATASET)

@@ -42,6 +42,9 @@ final class World implements AutoCloseable {
     private final List<SimProcess> processes = new ArrayList<>();
     private final Path dir;
 
+    /** Whether most pushes are compressed. */
+    boolean compressing;
+
     World(Scheduler scheduler, RandomGenerator random, Shape shape) {
         this.scheduler = scheduler;
         this.random = random;
