@@ -50,7 +50,6 @@ final class BatchGet {
     private boolean backingOff;
     private boolean metDeadServer;
     private boolean sessionAhead;
-    private boolean passedOverStale;
     private @Nullable TarnException lastFailure;
 
     BatchGet(Batch batch, Route route, long deadlineMs, Admission admission, int salt) {
@@ -147,24 +146,25 @@ final class BatchGet {
             distanceMs = Math.max(distanceMs, part.peer().pace.quickestMs());
         }
         if (reply.lagMs() > BAD_LAG_MS || isCatchingUp(reply)) {
-            part.peer().shunUntil(nowMs + SHUN_MS);
+            part.peer().lagsUntil(nowMs + SHUN_MS);
         }
         if (reply.currentVersion() > newestVersion) {
             newestVersion = reply.currentVersion();
             route.newestVersion.accumulateAndGet(newestVersion, Math::max);
             sessionAhead |= isSessionAhead();
             moveTo(newestVersion);
-        } else if (origin == read
-                && reply.lagMs() > BAD_LAG_MS
-                && !passedOverStale
-                && read.hasSoundNeighbours(part, route, nowMs)) {
-            // Only once, since the whole region may lag, and a stale answer is better than none.
-            passedOverStale = true;
+        } else if (origin == read && reply.lagMs() > BAD_LAG_MS && mayFindFresher(part, nowMs)) {
             read.release(part);
         } else if (origin == read) {
             read.accept(part, reply);
             Limits.check("The size in bytes of a batch-get's values", read.valueBytes, Limits.REQUEST_BYTES);
         }
+    }
+
+    /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
+    private boolean mayFindFresher(Part part, long nowMs) {
+        return nowMs - startMs < Math.min(STALL_MS, (deadlineMs - startMs) / 2)
+                && read.mayHaveFreshNeighbour(part, route, nowMs);
     }
 
     /** From a server that has all that was saved before the read began, this proves that waiting won't help. */

@@ -19,6 +19,7 @@ final class Peer {
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long shunnedUntilMs = Long.MIN_VALUE;
 
+    private volatile long lagsUntilMs = Long.MIN_VALUE;
     private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
@@ -55,6 +56,16 @@ final class Peer {
     /** Prefers other replicas for a while, of a server that answers but not usefully. */
     void shunUntil(long timeMs) {
         shunnedUntilMs = timeMs;
+    }
+
+    /** Shuns a server that lags badly or is catching up. */
+    void lagsUntil(long timeMs) {
+        lagsUntilMs = timeMs;
+        shunUntil(timeMs);
+    }
+
+    boolean lags(long nowMs) {
+        return nowMs < lagsUntilMs;
     }
 
     /** The level is SLOW, SILENT or DOWN. A server that relapses soon after it was cleared waits longer each time. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,14 +170,14 @@ final class VersionRead {
                 .anyMatch(key -> !answered[key] && Long.bitCount(tried[key]) < route.replicas[partitions[key]].length);
     }
 
-    /** Whether each key of the part has an untried replica in the client's region that nothing much is known against. */
-    boolean hasSoundNeighbours(Part part, Route route, long nowMs) {
-        return Arrays.stream(part.keys, 0, part.size).allMatch(key -> {
-            Route.Replica[] replicas = route.replicas[partitions[key]];
-            return IntStream.range(0, replicas.length)
-                    .anyMatch(i -> (tried[key] & 1L << i) == 0
-                            && replicas[i].penalty() + replicas[i].peer().penalty(nowMs) <= Penalty.SLOW);
-        });
+    /** Whether some open key of the part has a replica in the client's region that is up, and not known to lag. */
+    boolean mayHaveFreshNeighbour(Part part, Route route, long nowMs) {
+        return Arrays.stream(part.keys, 0, part.size)
+                .filter(key -> !answered[key])
+                .anyMatch(key -> Arrays.stream(route.replicas[partitions[key]])
+                        .anyMatch(replica -> replica.penalty() == Penalty.NONE
+                                && !replica.peer().down()
+                                && !replica.peer().lags(nowMs)));
     }
 
     /** Lets every key try all its replicas again. */

@@ -183,6 +183,26 @@ class ReadTest {
         assertThat(read().lagMs()).isGreaterThanOrEqualTo(60_000);
     }
 
+    /** As on a starved machine, where a server with a full disk has the least to do. */
+    @Test
+    void aStaleAnswerDoesntWinAgainstSlowOnes() {
+        latencies(100);
+        set("east", node -> node.delayMs = 40);
+        cluster.node("east-2").delayMs = 0;
+        cluster.node("east-2").lagMs = 60_000;
+        for (int i = 0; i < 50; i++) {
+            assertThat(read().lagMs()).isLessThan(5_000);
+            loop.runFor(500);
+        }
+    }
+
+    @Test
+    void readsStayQuickWhileAllReplicasLag() {
+        set("", node -> node.lagMs = 60_000);
+        cluster.node("east-1").failure = ErrorCode.UNAVAILABLE;
+        assertThat(latencies(200).get(199)).isLessThan(10);
+    }
+
     @Test
     void readsThatWaitOutAnOutageDontPileUpCalls() {
         read();
