@@ -13,6 +13,7 @@ import dev.tarn.records.Types;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class Cells {
                 && Double.isFinite(Double.parseDouble(text))) {
             return DoubleNode.valueOf(Double.parseDouble(text));
         }
-        return booleanOrText(text);
+        return booleanOrText(respellNonFinite(text));
     }
 
     /** The cell as its column's type. One that doesn't fit stays text, which the codec refuses with the reason. */
@@ -64,7 +65,9 @@ final class Cells {
         }
         return switch (type.getType()) {
             case BOOLEAN -> booleanOrText(text);
-            case INT, LONG, FLOAT, DOUBLE -> numberOrText(text);
+            // As a count of days since 1970, a spreadsheet's day number would be 70 years off.
+            case INT, LONG, FLOAT, DOUBLE ->
+                type.getLogicalType() instanceof LogicalTypes.Date ? TextNode.valueOf(text) : numberOrText(text);
             case ARRAY, MAP, RECORD -> Json.parse(text);
             case UNION -> guess(text);
             default -> TextNode.valueOf(text);
@@ -77,11 +80,21 @@ final class Cells {
             return LongNode.valueOf(integer);
         }
         if (!NUMBER.matcher(text).matches()) {
-            return TextNode.valueOf(text);
+            return TextNode.valueOf(respellNonFinite(text));
         }
         BigDecimal number = new BigDecimal(text);
         // A BigDecimal has no -0.0.
         return number.signum() == 0 ? DoubleNode.valueOf(Double.parseDouble(text)) : DecimalNode.valueOf(number);
+    }
+
+    /** From the spelling of pandas, NumPy and R to that of the codec. */
+    private static String respellNonFinite(String text) {
+        return switch (text) {
+            case "inf", "Inf" -> "Infinity";
+            case "-inf", "-Inf" -> "-Infinity";
+            case "nan" -> "NaN";
+            default -> text;
+        };
     }
 
     private static JsonNode booleanOrText(String text) {

@@ -12,12 +12,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the data files in a folder that Spark or Hive wrote. */
 final class Folders {
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+    private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+    private static final Pattern ICEBERG_METADATA =
+            Pattern.compile("(v\\d+|\\d+-[-\\p{XDigit}]+)(\\.gz)?\\.metadata\\.json");
 
     /** A data file, and the columns that the {@code name=value} folders above it give. */
     record Found(Path path, Map<String, @Nullable String> columns) {}
@@ -27,6 +31,11 @@ final class Folders {
     /** In the order of their paths. */
     static List<Found> list(Path root) throws IOException {
         List<Found> found = new ArrayList<>();
+        if (Files.isDirectory(root)) {
+            for (Path above = root.toRealPath().getParent(); above != null; above = above.getParent()) {
+                refuseTable(above);
+            }
+        }
         collect(root, Map.of(), found);
         return found;
     }
@@ -42,11 +51,7 @@ final class Folders {
                     ErrorCode.INVALID,
                     path + " has _temporary and no _SUCCESS: the job that writes it has not finished");
         }
-        if (Files.isDirectory(path.resolve("_delta_log")) || Files.isDirectory(path.resolve(".hoodie"))) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    path + " is a Delta or Hudi table, whose files include deleted rows. Push it from Spark");
-        }
+        refuseTable(path);
         List<Path> children;
         try (Stream<Path> listing = Files.list(path)) {
             children = listing.sorted().toList();
@@ -63,6 +68,27 @@ final class Folders {
                 below.put(unescape(name.substring(0, equals)), value.equals(HIVE_NULL) ? null : unescape(value));
             }
             collect(child, below, found);
+        }
+    }
+
+    /** Only such a table's own log says which of its files count. */
+    private static void refuseTable(Path folder) throws IOException {
+        if (TABLE_LOGS.stream().map(folder::resolve).anyMatch(Files::isDirectory) || isIceberg(folder)) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    folder + " is a Delta, Hudi, Iceberg or Spark streaming table, whose files include deleted or"
+                            + " uncommitted rows. Push it from Spark");
+        }
+    }
+
+    private static boolean isIceberg(Path folder) throws IOException {
+        Path metadata = folder.resolve("metadata");
+        if (!Files.isDirectory(metadata) || !Files.isReadable(metadata)) {
+            return false;
+        }
+        try (Stream<Path> files = Files.list(metadata)) {
+            return files.anyMatch(file ->
+                    ICEBERG_METADATA.matcher(file.getFileName().toString()).matches());
         }
     }
 

@@ -35,6 +35,11 @@ final class Shape {
     private static final Logger LOG = LoggerFactory.getLogger(Shape.class);
     private static final Pattern WITH_COMMA =
             Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
+    /** A sign that no parser takes, or what spreadsheets, R and databases write for a missing number. */
+    private static final Pattern IN_PLACE_OF_NUMBER =
+            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|\\\\N|(?i:n/?a|null|none)|#[A-Z/0]+[!?]?");
+
+    private static final int MAX_MARK_CHARS = 32;
     private static final int BIG_INTEGER_DIGITS = 38;
     private static final Set<String> NON_FINITE_NUMBERS = Set.of("NaN", "Infinity", "-Infinity");
 
@@ -47,6 +52,8 @@ final class Shape {
         NON_FINITE,
         /** Such as 1,5 or 1,234.5. */
         NUMBER_LIKE_TEXT,
+        /** Such as n/a or (1.5). */
+        NUMBER_STAND_IN,
         TEXT,
         ARRAY,
         OBJECT
@@ -124,10 +131,16 @@ final class Shape {
                     : "looks like a number with a decimal comma or grouped digits. Write numbers like 1234.5";
             throw unclear.refuse("Field '" + name + "' " + problem + ", or make it a string in the dataset's --schema");
         }
+        Place standIn = kinds.get(Kind.NUMBER_STAND_IN);
+        boolean hasNumbers = kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION);
+        if (standIn != null && hasNumbers && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.NUMBER_STAND_IN)) {
+            throw standIn.refuse("Field '" + name + "' has numbers, but none here. Write numbers like -1234.5 and leave"
+                    + " a missing one empty, or make it a string in the dataset's --schema");
+        }
         if (only(Kind.BOOLEAN) || only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE)) {
             return;
         }
-        if (kinds.containsKey(Kind.TEXT) && (kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION))) {
+        if (kinds.containsKey(Kind.TEXT) && hasNumbers) {
             LOG.warn("Field '{}' has numbers, but is stored as text because of {}", name, kinds.get(Kind.TEXT));
         }
         kinds.clear();
@@ -171,7 +184,7 @@ final class Shape {
 
     private Schema schema(String name, String path) {
         Schema type;
-        if (only(Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NON_FINITE)) {
+        if (only(Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NUMBER_STAND_IN, Kind.NON_FINITE)) {
             type = Schema.create(Schema.Type.STRING);
         } else if (only(Kind.BOOLEAN)) {
             type = Schema.create(Schema.Type.BOOLEAN);
@@ -256,6 +269,9 @@ final class Shape {
     private static Kind kindOf(String text) {
         if (NON_FINITE_NUMBERS.contains(text)) {
             return Kind.NON_FINITE;
+        }
+        if (text.length() <= MAX_MARK_CHARS && IN_PLACE_OF_NUMBER.matcher(text).matches()) {
+            return Kind.NUMBER_STAND_IN;
         }
         return text.indexOf(',') > 0 && WITH_COMMA.matcher(text).matches() ? Kind.NUMBER_LIKE_TEXT : Kind.TEXT;
     }

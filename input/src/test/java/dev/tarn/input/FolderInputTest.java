@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -18,6 +19,8 @@ import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FolderInputTest {
     private static final Schema ROW = SchemaBuilder.record("R")
@@ -53,6 +56,17 @@ class FolderInputTest {
         write("part-0.json", "{\"id\":1}");
         write("_temporary/0/part-1.json", "{\"id\":2}");
         assertThatThrownBy(() -> Loaded.from(keyedBy("id"), dir)).hasMessageContaining("has not finished");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", "_spark_metadata/0", "metadata/00001-9f-0a.metadata.json"})
+    void refusesAnyFolderOfATableWhoseLogSaysWhichFilesCount(String log) throws IOException {
+        write("table/" + log, "{}");
+        write("table/data/day=1/part-0.json", "{\"id\":1}");
+        for (String folder : List.of("", "table", "table/data/day=1")) {
+            assertThatThrownBy(() -> Loaded.from(keyedBy("id"), dir.resolve(folder)))
+                    .hasMessageContaining("Push it from Spark");
+        }
     }
 
     @Test

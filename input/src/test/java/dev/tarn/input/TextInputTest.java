@@ -54,6 +54,29 @@ class TextInputTest {
         assertThat(load(inferred.dataset(), text).rows()).isEqualTo(ROWS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n/a", "NULL", "\\N", "#DIV/0!", "(0.25)", "0.25-", "\u22120.25"})
+    void aStandInDoesntTurnNumbersIntoTextForGood(String cell) throws IOException {
+        assertThatThrownBy(() -> load(keyedBy("id"), "id,x\n1,1.5\n2," + cell))
+                .hasMessageContainingAll("line 3", "'x'");
+        assertThat(load(keyedBy("id"), "id,x\n1,word\n2," + cell).rows()).hasSize(2);
+    }
+
+    @Test
+    void readsTheInfinityOfPandasOnlyAmongNumbers() throws IOException {
+        assertThat(load(keyedBy("id"), "id,x,y\n1,1.5,word\n2,-inf,inf").rows())
+                .isEqualTo(Map.of("1", "{'x':1.5,'y':'word'}", "2", "{'x':'-Infinity','y':'inf'}"));
+    }
+
+    @Test
+    void refusesASpreadsheetsDayNumber() throws IOException {
+        Dataset dataset = keyedBy("id").toBuilder().addSchemas("""
+                {"type": "record", "name": "R", "fields": [
+                  {"name": "id", "type": "long"}, {"name": "day", "type": {"type": "int", "logicalType": "date"}}]}""").build();
+        assertThat(load(dataset, "id,day\n1,2024-01-31\n").rows()).containsValue("{'day':'2024-01-31'}");
+        assertThatThrownBy(() -> load(dataset, "id,day\n1,45322\n")).hasMessageContainingAll("'day'", "45322");
+    }
+
     @Test
     void takesTheDatasetsSpellingOfAHeader() throws IOException {
         Dataset dataset = load(keyedBy("id"), CSV).dataset();

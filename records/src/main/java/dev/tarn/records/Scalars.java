@@ -41,7 +41,8 @@ final class Scalars {
                 case BYTES, FIXED -> writeBinary(schema, binary(value), out);
                 case DECIMAL -> writeBinary(schema, decimal(schema, value), out);
                 case UUID -> writeBinary(schema, uuid(schema, value), out);
-                case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP -> writeInteger(schema, Times.toUnits(schema, value), out);
+                case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP ->
+                    writeInteger(schema, Times.toUnits(schema, value, given instanceof JsonNode), out);
                 default -> throw Misfit.expected(schema, value);
             }
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {

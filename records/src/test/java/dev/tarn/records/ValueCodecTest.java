@@ -104,11 +104,26 @@ class ValueCodecTest {
             {'type':'long','logicalType':'timestamp-millis'} | '2024-01-01T00:00:00.0001Z'
             {'type':'long','logicalType':'timestamp-millis'} | '2024-01-01T00:00:00'
             {'type':'long','logicalType':'timestamp-nanos'} | '9999-01-01T00:00:00Z'
+            {'type':'long','logicalType':'timestamp-micros'} | 1706659200000
+            {'type':'long','logicalType':'timestamp-millis'} | 1706659200000000
+            {'type':'int','logicalType':'date'} | 20240131
             ['int','string'] | true
             {'type':'array','items':'int'} | {}
             """)
     void refusesWhatWouldChange(String type, String value) {
         assertRefused(() -> encode(codec(row("x " + type)), "{'x':" + value + "}"), "Field 'x'");
+    }
+
+    @Test
+    void takesACountInTheTypesOwnUnitOrAnyOffset() {
+        DatasetCodec codec = codec(row("x {'type':'long','logicalType':'timestamp-millis'}"));
+        for (String time : List.of(
+                "1706659200000",
+                "'2024-01-31 01:00:00+01'",
+                "'2024-01-31T05:30:00+0530'",
+                "'2024-01-31T05:30+05:30'")) {
+            assertThat(text(codec, encode(codec, "{'x':" + time + "}"))).isEqualTo("{'x':'2024-01-31T00:00:00Z'}");
+        }
     }
 
     @Test
