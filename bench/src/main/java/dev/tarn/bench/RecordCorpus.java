@@ -39,9 +39,9 @@ public final class RecordCorpus {
     }
 
     /** Creates the target's dataset, and pushes so many records. */
-    public void load(TarnTarget target, int keys) {
+    public void load(TarnTarget target, int keys, boolean compress) {
         target.create(DatasetSpec.newBuilder().addKeyColumns(KEY_COLUMN), SCHEMA);
-        target.push(keys, number -> value(number, 1));
+        target.push(keys, number -> value(number, 1), compress);
     }
 
     public DatasetCodec codec() {

@@ -17,13 +17,16 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
+import dev.tarn.push.Sample;
 import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +84,21 @@ public final class TarnTarget implements Target, AutoCloseable {
         return writePush(corpus, tag).commit();
     }
 
-    public PushResult push(int keys, LongFunction<byte[]> values) {
-        return writePush(keys, values).commit();
+    public PushResult push(int keys, LongFunction<byte[]> values, boolean compress) {
+        return writePush(keys, values, compress).commit();
     }
 
     public Written writePush(Corpus corpus, long tag) {
-        return writePush(corpus.keys(), number -> corpus.value(number, tag));
+        return writePush(corpus.keys(), number -> corpus.value(number, tag), false);
     }
 
-    private Written writePush(int keys, LongFunction<byte[]> values) {
+    private Written writePush(int keys, LongFunction<byte[]> values, boolean compress) {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
+        if (compress) {
+            Sample sample = new Sample();
+            var unused = LongStream.range(0, keys).allMatch(number -> sample.add(values.apply(number)));
+            await(job.compress(sample));
+        }
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
                 .mapToObj(task -> runTask(job, task, keys, values))
@@ -125,6 +133,11 @@ public final class TarnTarget implements Target, AutoCloseable {
     @Override
     public List<? extends Reader> readers() {
         return readers;
+    }
+
+    /** Gives each client a cache. */
+    public void useCaches(long maxBytes, Duration maxLag) {
+        readers.forEach(reader -> reader.options = reader.options.withCache(reader.own.newCache(maxBytes, maxLag)));
     }
 
     /** The same clients, asking for a view in place of each value. */
@@ -170,7 +183,7 @@ public final class TarnTarget implements Target, AutoCloseable {
 
         @Override
         public void startSession() {
-            options = ReadOptions.in(new Session());
+            options = new ReadOptions(new Session(), options.timeout(), options.cache());
         }
     }
 }

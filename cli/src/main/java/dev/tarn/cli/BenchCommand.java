@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             PeersCommand.class,
             ColdBenchCommand.class,
+            SavingsBenchCommand.class,
             GatewayBenchCommand.class,
             ControlBenchCommand.class,
             PushSpeedCommand.class,

@@ -14,12 +14,13 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "gateway",
-        description = "Time gets through HTTP and Redis beside the Java client, on a throwaway cluster.")
+        description =
+                "Time gets, projections and partial updates through HTTP and Redis beside the Java client, on a throwaway cluster.")
 final class GatewayBenchCommand extends Subcommand {
     @Option(
             names = "--seconds",
             paramLabel = "N",
-            description = "For each of 24 timings, and again to warm up. Default: 2.")
+            description = "For each of 42 timings, and again to warm up. Default: 2.")
     private int seconds = 2;
 
     @Override

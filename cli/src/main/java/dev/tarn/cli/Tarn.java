@@ -84,6 +84,7 @@ public final class Tarn {
         Tarn tarn = new Tarn();
         Failures failures = new Failures(tarn);
         CommandLine commandLine = new CommandLine(tarn)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 // A key may start with '@'.
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, new DurationConverter())

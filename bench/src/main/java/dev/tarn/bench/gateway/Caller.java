@@ -1,9 +1,11 @@
 package dev.tarn.bench.gateway;
 
+import static dev.tarn.bench.gateway.GatewayBench.FIELD;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.ByteStreams;
+import dev.tarn.bench.gateway.GatewayBench.Call;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -12,6 +14,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * A bare connection to a gateway, so that what is timed is the gateway and not a client library. It reads each answer
@@ -30,10 +33,18 @@ final class Caller implements Closeable {
         in = new BufferedInputStream(socket.getInputStream(), 64 << 10);
     }
 
-    long httpGet(String dataset, List<String> keys) throws IOException {
-        String body = keys.stream().collect(joining("\",\"", "{\"keys\":[\"", "\"]}"));
-        send("POST /v1/datasets/" + dataset + "/get HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length()
-                + "\r\n\r\n" + body);
+    long http(Call call, String dataset, List<String> keys) throws IOException {
+        String keyArray = keys.stream().collect(joining("\",\"", "[\"", "\"]"));
+        String body = switch (call) {
+            case GET -> "{\"keys\":" + keyArray + "}";
+            case SELECT -> "{\"keys\":" + keyArray + ",\"fields\":[\"" + FIELD + "\"]}";
+            case SET ->
+                keys.stream()
+                        .map(key -> "{\"key\":\"" + key + "\",\"set\":{\"" + FIELD + "\":2}}")
+                        .collect(joining(",", "{\"writes\":[", "]}"));
+        };
+        send("POST /v1/datasets/" + dataset + (call == Call.SET ? "/write" : "/get")
+                + " HTTP/1.1\r\nhost: localhost\r\n" + CONTENT_LENGTH + body.length() + "\r\n\r\n" + body);
         expect("HTTP/1.1 200");
         int length = 0;
         for (String header = readLine(); !header.isEmpty(); header = readLine()) {
@@ -45,19 +56,42 @@ final class Caller implements Closeable {
         return discard(length);
     }
 
-    long redisGet(String dataset, List<String> keys) throws IOException {
-        StringBuilder command = new StringBuilder("*" + (keys.size() + 1) + "\r\n$4\r\nMGET\r\n");
-        keys.forEach(key ->
-                command.append("$" + (dataset.length() + 1 + key.length()) + "\r\n" + dataset + ":" + key + "\r\n"));
-        send(command.toString());
+    /** A field's commands are pipelined, one for each key. */
+    long redis(Call call, String dataset, List<String> keys) throws IOException {
+        List<String> names = keys.stream().map(key -> dataset + ":" + key).toList();
+        send(
+                switch (call) {
+                    case GET ->
+                        command(Stream.concat(Stream.of("MGET"), names.stream()).toArray(String[]::new));
+                    case SELECT ->
+                        names.stream().map(name -> command("HGET", name, FIELD)).collect(joining());
+                    case SET ->
+                        names.stream()
+                                .map(name -> command("HSET", name, FIELD, "2"))
+                                .collect(joining());
+                });
         long bytes = 0;
-        for (int left = Integer.parseInt(expect("*")); left > 0; left--) {
-            int length = Integer.parseInt(expect("$"));
-            if (length >= 0) {
-                bytes += discard(length + 2) - 2;
-            }
+        for (int left = call == Call.GET ? Integer.parseInt(expect("*")) : keys.size(); left > 0; left--) {
+            bytes += call == Call.SET ? expect(":").length() : discardString();
         }
         return bytes;
+    }
+
+    private static String command(String... words) {
+        StringBuilder command = new StringBuilder("*" + words.length + "\r\n");
+        for (String word : words) {
+            command.append('$')
+                    .append(word.length())
+                    .append("\r\n")
+                    .append(word)
+                    .append("\r\n");
+        }
+        return command.toString();
+    }
+
+    private long discardString() throws IOException {
+        int length = Integer.parseInt(expect("$"));
+        return length < 0 ? 0 : discard(length + 2) - 2;
     }
 
     @Override

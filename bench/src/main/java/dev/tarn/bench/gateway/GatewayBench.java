@@ -7,6 +7,8 @@ import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.RecordCorpus;
 import dev.tarn.bench.TarnTarget;
+import dev.tarn.client.RecordDataset;
+import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
@@ -18,15 +20,21 @@ import dev.tarn.protocol.config.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
-/** Times the same gets through the Java client, HTTP and the Redis protocol, one request at a time. */
+/** Times the same calls through the Java client, HTTP and the Redis protocol, one request at a time. */
 public final class GatewayBench {
+    static final String FIELD = "tag";
+
     private static final String REGION = Layout.REGIONS.getFirst();
     private static final int KEYS = 2000;
     private static final int SMALL_BYTES = 1024;
@@ -42,12 +50,12 @@ public final class GatewayBench {
 
     public record Row(String shape, Timing java, Timing http, Timing redis) {
         public static final String HEADING =
-                "microseconds      Java: p50    p99 HTTP: p50    p99    CPU Redis: p50    p99    CPU";
+                "microseconds             Java: p50    p99 HTTP: p50    p99    CPU Redis: p50    p99    CPU";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-17s %9d %6d %9d %6d %6d %10d %6d %6d",
+                    "%-24s %9d %6d %9d %6d %6d %10d %6d %6d",
                     shape,
                     java.p50Micros(),
                     java.p99Micros(),
@@ -60,19 +68,41 @@ public final class GatewayBench {
         }
     }
 
-    private record Shape(boolean records, int valueBytes, int batchKeys) {
+    /** How a dataset is filled. */
+    private enum Data {
+        BYTES,
+        RECORDS,
+        /** Records, each with one field set since the push. */
+        UPDATED,
+        /** Records, compressed. */
+        ZSTD
+    }
+
+    enum Call {
+        GET,
+        /** Gets the field {@link #FIELD} alone. */
+        SELECT,
+        /** Sets that field. */
+        SET
+    }
+
+    private record Shape(Call call, Data data, int valueBytes, int batchKeys) {
         String dataset() {
-            return (records ? "records-" : "bytes-") + valueBytes;
+            return data.name().toLowerCase(Locale.ROOT) + "-" + valueBytes;
         }
 
         String name() {
-            return (records ? "records " : "bytes ") + batchKeys + "x" + valueBytes / 1024 + "KB";
+            return (call + " " + data).toLowerCase(Locale.ROOT) + " " + batchKeys + "x" + valueBytes / 1024 + "KB";
+        }
+
+        long leastBytes() {
+            return (long) batchKeys * (call == Call.GET ? valueBytes : 1);
         }
     }
 
-    private interface Get {
+    private interface Client {
         /** The bytes that came back. */
-        long call(String dataset, List<String> keys) throws IOException;
+        long send(Call call, String dataset, List<String> keys) throws IOException;
     }
 
     private final LocalCluster cluster;
@@ -87,74 +117,105 @@ public final class GatewayBench {
 
     /** Goes through all shapes twice, with so much time for each figure. The first pass only warms up. */
     public List<Row> run(Duration each, Consumer<String> progress) throws IOException {
-        List<Shape> shapes = load();
+        List<Shape> shapes = shapes();
         NodeConfig node = gateway.getFirst().config();
         List<Row> rows = new ArrayList<>();
         try (TarnClient client = TarnClient.connect(cluster.config(), REGION);
                 Caller http = new Caller(node, node.port());
                 Caller redis = new Caller(node, node.redisPort())) {
+            Set<String> filled = new HashSet<>();
+            for (Shape shape : shapes) {
+                if (filled.add(shape.dataset())) {
+                    fill(client, shape);
+                }
+            }
             for (String pass : List.of("Warming up", "Measuring")) {
                 progress.accept(pass);
                 rows.clear();
                 for (Shape shape : shapes) {
-                    Get java = (dataset, keys) -> javaGet(client, shape, keys);
+                    Client java = (_, _, keys) -> throughJava(client, shape, keys);
                     rows.add(new Row(
                             shape.name(),
                             time(shape, java, each),
-                            time(shape, http::httpGet, each),
-                            time(shape, redis::redisGet, each)));
+                            time(shape, http::http, each),
+                            time(shape, redis::redis, each)));
                 }
             }
         }
         return rows;
     }
 
-    private List<Shape> load() {
+    private static List<Shape> shapes() {
         List<Shape> shapes = new ArrayList<>();
-        for (boolean records : List.of(false, true)) {
+        for (Data data : List.of(Data.BYTES, Data.RECORDS)) {
             for (int valueBytes : List.of(SMALL_BYTES, LARGE_BYTES)) {
-                Shape one = new Shape(records, valueBytes, 1);
-                fill(one);
-                shapes.addAll(List.of(one, new Shape(records, valueBytes, 100)));
+                shapes.add(new Shape(Call.GET, data, valueBytes, 1));
+                shapes.add(new Shape(Call.GET, data, valueBytes, 100));
             }
         }
+        shapes.add(new Shape(Call.SELECT, Data.RECORDS, LARGE_BYTES, 100));
+        for (Data data : List.of(Data.UPDATED, Data.ZSTD)) {
+            shapes.add(new Shape(Call.GET, data, LARGE_BYTES, 100));
+            shapes.add(new Shape(Call.SELECT, data, LARGE_BYTES, 100));
+        }
+        shapes.add(new Shape(Call.SET, Data.UPDATED, LARGE_BYTES, 1));
         return shapes;
     }
 
-    private void fill(Shape shape) {
+    private void fill(TarnClient client, Shape shape) {
         int dimensions = Math.min(shape.valueBytes() / 2 / Float.BYTES, MAX_DIMENSIONS);
         RecordCorpus corpus = new RecordCorpus(shape.valueBytes(), dimensions, 1);
         try (TarnTarget target = new TarnTarget(cluster.config(), REGION, shape.dataset(), 0, List.of())) {
-            if (shape.records()) {
-                corpus.load(target, KEYS);
-            } else {
+            if (shape.data() == Data.BYTES) {
                 target.create(0);
-                target.push(KEYS, number -> corpus.value(number, 1));
+                target.push(KEYS, number -> corpus.value(number, 1), false);
+            } else {
+                corpus.load(target, KEYS, shape.data() == Data.ZSTD);
             }
+        }
+        if (shape.data() == Data.UPDATED) {
+            set(client.records(shape.dataset()), keys(LongStream.range(0, KEYS)));
         }
     }
 
     /** Records are decoded, as a caller would have them. */
-    private static long javaGet(TarnClient client, Shape shape, List<String> keys) {
-        List<?> values = shape.records()
-                ? client.records(shape.dataset()).getAll(keys).values()
-                : client.raw(shape.dataset())
-                        .getAll(Lists.transform(keys, key -> key.getBytes(US_ASCII)))
-                        .values();
+    private static long throughJava(TarnClient client, Shape shape, List<String> keys) {
+        RecordDataset records = client.records(shape.dataset());
+        List<?> values = switch (shape.call()) {
+            case GET ->
+                shape.data() == Data.BYTES
+                        ? client.raw(shape.dataset())
+                                .getAll(Lists.transform(keys, key -> key.getBytes(US_ASCII)))
+                                .values()
+                        : records.getAll(keys).values();
+            case SELECT -> records.select(FIELD).getAll(keys).values();
+            case SET -> set(records, keys);
+        };
         return values.stream().filter(Objects::nonNull).count() * shape.valueBytes();
     }
 
-    private Timing time(Shape shape, Get get, Duration duration) throws IOException {
+    private static List<RecordWrite> set(RecordDataset records, List<String> keys) {
+        List<RecordWrite> writes = keys.stream()
+                .map(key -> RecordWrite.set(key, Map.of(FIELD, 2L)))
+                .toList();
+        records.write(writes);
+        return writes;
+    }
+
+    private static List<String> keys(LongStream numbers) {
+        return numbers.mapToObj(number -> new String(Corpus.key(number), US_ASCII))
+                .toList();
+    }
+
+    private Timing time(Shape shape, Client client, Duration duration) throws IOException {
         Histogram micros = new Histogram(3);
         long cpuBefore = Cpu.nanosOf(gateway);
         for (long end = System.nanoTime() + duration.toNanos(); System.nanoTime() < end; ) {
-            List<String> keys = random.longs(shape.batchKeys(), 0, KEYS)
-                    .mapToObj(number -> new String(Corpus.key(number), US_ASCII))
-                    .toList();
+            List<String> keys = keys(random.longs(shape.batchKeys(), 0, KEYS));
             long start = System.nanoTime();
-            long bytes = get.call(shape.dataset(), keys);
+            long bytes = client.send(shape.call(), shape.dataset(), keys);
             micros.recordValue((System.nanoTime() - start) / 1000);
-            if (bytes < (long) shape.batchKeys() * shape.valueBytes()) {
+            if (bytes < shape.leastBytes()) {
                 throw new TarnException(ErrorCode.CORRUPT, "An answer for " + shape.name() + " lacks values");
             }
         }

@@ -120,13 +120,13 @@ public final class ColdReads {
     }
 
     private void step(String name, Supplier<WindowReport> run) throws IOException {
-        double keys = -counter("tarn_read_keys_total");
-        double coldKeys = -counter("tarn_read_cold_keys_total");
+        double keys = -Meters.sum(server, "tarn_read_keys_total");
+        double coldKeys = -Meters.sum(server, "tarn_read_cold_keys_total");
         long reads = -diskReads();
         WindowReport window = run.get();
         reads += diskReads();
-        keys += counter("tarn_read_keys_total");
-        coldKeys += counter("tarn_read_cold_keys_total");
+        keys += Meters.sum(server, "tarn_read_keys_total");
+        coldKeys += Meters.sum(server, "tarn_read_cold_keys_total");
         Step step = new Step(name, window, coldKeys / keys, reads / Math.max(1, coldKeys));
         steps.add(step);
         progress.accept(step.line());
@@ -134,15 +134,6 @@ public final class ColdReads {
 
     private WindowReport load(Workload workload) {
         return new Load(workload, target, PATIENCE).run(List.of(), _ -> {}).getFirst();
-    }
-
-    private double counter(String name) {
-        return server.metrics()
-                .orElseThrow()
-                .lines()
-                .filter(line -> line.startsWith(name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
     }
 
     private static Workload workload(int keys, double skew) {

@@ -25,7 +25,7 @@ final class ScoreTarget implements Target {
     ScoreTarget(TarnTarget tarn, Workload workload) {
         this.tarn = tarn;
         records = new RecordCorpus(workload.valueBytes().max(), DIMENSIONS, workload.seed());
-        records.load(tarn, workload.keys());
+        records.load(tarn, workload.keys(), false);
         float[] query = records.embedding(-1);
         readers = tarn.readers(new View.Score("embedding", View.Metric.DOT, query));
         scores = new double[workload.keys()];

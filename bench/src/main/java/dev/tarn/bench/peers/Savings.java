@@ -1,0 +1,178 @@
+package dev.tarn.bench.peers;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.bench.Corpus;
+import dev.tarn.bench.Load;
+import dev.tarn.bench.Target;
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.WindowReport;
+import dev.tarn.bench.Workload;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What compression and the client's cache save one server on one core, at one rate with and without. Linux only. */
+public final class Savings {
+    public enum Kind {
+        COMPRESSION,
+        CACHE
+    }
+
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final Duration CACHE_LAG = Duration.ofSeconds(3);
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final int CLIENTS = 2;
+    private static final int WRITES_PER_SECOND = 1000;
+
+    /**
+     * One window.
+     *
+     * @param messagesPerRead those that the server got
+     * @param bytesPerKey what the server sent for each key that was read
+     */
+    public record Row(String name, WindowReport window, double messagesPerRead, long bytesPerKey) {
+        public static final String HEADING =
+                " ".repeat(36) + "keys/s  p99 ms failed  messages/read  bytes/key  server ns/key  client ns/key";
+
+        public String line() {
+            return String.format(
+                    Locale.ROOT,
+                    "%-32s %,9d %7.2f %6d %14.2f %10d %14d %14d",
+                    name,
+                    window.keysPerSecond(),
+                    window.p99Ms(),
+                    window.failedReads() + window.wrongReads() + window.failedWrites(),
+                    messagesPerRead,
+                    bytesPerKey,
+                    window.serverNanosPerKey(),
+                    window.clientNanosPerKey());
+        }
+    }
+
+    private final PinnedCluster cluster;
+    private final ClusterConfig config;
+    private final LocalNode server;
+    private final long seed;
+    private final Consumer<String> progress;
+    private final List<Row> rows = new ArrayList<>();
+
+    private Savings(PinnedCluster cluster, long seed, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.seed = seed;
+        this.progress = progress;
+        config = cluster.start();
+        server = cluster.measured().getFirst();
+    }
+
+    public static List<Row> run(Kind kind, long seed, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        Cores cores = Cores.divide(Cores.allowed(), Shape.named("10x15KB"));
+        Cores.pinThisProcess(cores.load());
+        Path dir = Files.createTempDirectory("tarn-savings-");
+        try (PinnedCluster cluster = new PinnedCluster(dir, cores)) {
+            Savings savings = new Savings(cluster, seed, progress);
+            switch (kind) {
+                case COMPRESSION -> savings.compression();
+                case CACHE -> savings.cache();
+            }
+            return savings.rows;
+        } finally {
+            MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void compression() {
+        Workload quiet = workload(50_000, 15 * 1024, 10, 60_000, 0);
+        Workload updated = workload(50_000, 15 * 1024, 10, 60_000, WRITES_PER_SECOND);
+        try (TarnTarget first = connect("plain");
+                TarnTarget second = connect("zstd")) {
+            Target plain = timed("Pushed plain", () -> new FeatureTarget(first, quiet, false));
+            Target zstd = timed("Pushed with zstd", () -> new FeatureTarget(second, quiet, true));
+            warmUp(quiet, plain, zstd);
+            measure("10x15KB, plain", quiet, plain);
+            measure("10x15KB, zstd", quiet, zstd);
+            measure("10x15KB with updates, plain", updated, plain);
+            measure("10x15KB with updates, zstd", updated, zstd);
+        }
+    }
+
+    private void cache() {
+        Workload batches = workload(1_000_000, 1024, 100, 300_000, WRITES_PER_SECOND);
+        Workload singles = workload(1_000_000, 1024, 1, 30_000, WRITES_PER_SECOND);
+        try (TarnTarget plain = connect("values");
+                TarnTarget cached = connect("values")) {
+            plain.create(0);
+            plain.push(new Corpus(batches), 1);
+            cached.useCaches(CACHE_BYTES, CACHE_LAG);
+            warmUp(batches, plain, cached);
+            measure("100x1KB, no cache", batches, plain);
+            measure("100x1KB, cache", batches, cached);
+            measure("1x1KB, no cache", singles, plain);
+            measure("1x1KB, cache", singles, cached);
+        }
+    }
+
+    private TarnTarget connect(String dataset) {
+        return new TarnTarget(config, PinnedCluster.REGION, dataset, CLIENTS, List.of(server));
+    }
+
+    private Target timed(String done, Supplier<Target> fill) {
+        Stopwatch watch = Stopwatch.createStarted();
+        Target target = fill.get();
+        progress.accept(done + " in " + watch);
+        return target;
+    }
+
+    private void warmUp(Workload workload, Target... targets) {
+        cluster.stopOtherServers();
+        progress.accept("Warming up");
+        for (Target target : targets) {
+            load(workload.at(workload.readsPerSecond() / 2, Load.WINDOW_SECONDS), target);
+        }
+        progress.accept(Row.HEADING);
+    }
+
+    /** The server's counts cover the window's warm-up too, at the same rate. */
+    private void measure(String name, Workload workload, Target target) {
+        double messages = -Meters.sum(server, "tarn_read_latency_seconds_count");
+        double bytes = -Meters.sum(server, "tarn_read_bytes_total");
+        WindowReport window = load(workload, target);
+        messages += Meters.sum(server, "tarn_read_latency_seconds_count");
+        bytes += Meters.sum(server, "tarn_read_bytes_total");
+        double reads = workload.readsPerSecond() * (workload.warmupSeconds() + workload.seconds());
+        Row row = new Row(
+                name,
+                window,
+                messages / reads,
+                Math.round(bytes / reads / workload.batchKeys().mean()));
+        rows.add(row);
+        progress.accept(row.line());
+    }
+
+    private static WindowReport load(Workload workload, Target target) {
+        return new Load(workload, target, PATIENCE).run(List.of(), _ -> {}).getFirst();
+    }
+
+    private Workload workload(int keys, int valueBytes, int batchKeys, int keysPerSecond, int writesPerSecond) {
+        return Workload.of("""
+                seed = %d
+                keys = %d
+                value_bytes = %d
+                batch_keys = %d
+                reads_per_second = %d
+                writes_per_second = %d
+                warmup_seconds = 5
+                seconds = %d""".formatted(
+                seed, keys, valueBytes, batchKeys, keysPerSecond / batchKeys, writesPerSecond, Load.WINDOW_SECONDS));
+    }
+}
