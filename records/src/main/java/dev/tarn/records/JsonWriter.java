@@ -3,7 +3,9 @@ package dev.tarn.records;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import org.apache.avro.Schema;
 
@@ -12,6 +14,7 @@ final class JsonWriter {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int FLOATS_AT_ONCE = 256;
+    private static final int MIN_BYPASSING_BYTES = 128;
 
     private JsonWriter() {}
 
@@ -101,20 +104,27 @@ final class JsonWriter {
         json.writeEndArray();
     }
 
-    /** Jackson would make a string of each float, and embeddings are most of the work in a large answer. */
+    /** Jackson would make a string of each float, and then copy it by the character. */
     private static void writeFloats(int count, Cursor in, JsonGenerator json) throws IOException {
+        byte[] text = new byte[Math.min(count, FLOATS_AT_ONCE) * FloatText.MAX_BYTES];
         for (int left = count; left > 0; left -= FLOATS_AT_ONCE) {
-            int now = Math.min(left, FLOATS_AT_ONCE);
-            StringBuilder text = new StringBuilder(now * 12);
-            for (int i = 0; i < now; i++) {
-                float value = in.readFloat();
-                if (Float.isFinite(value)) {
-                    text.append(value).append(',');
-                } else {
-                    text.append('"').append(value).append("\",");
-                }
+            int end = 0;
+            for (int i = Math.min(left, FLOATS_AT_ONCE); i > 0; i--) {
+                end = FloatText.write(in.readFloat(), text, end);
+                text[end++] = ',';
             }
-            json.writeRawValue(text.substring(0, text.length() - 1));
+            writeRawValue(text, end - 1, json);
+        }
+    }
+
+    private static void writeRawValue(byte[] ascii, int length, JsonGenerator json) throws IOException {
+        if (json.getOutputTarget() instanceof OutputStream out && length >= MIN_BYPASSING_BYTES) {
+            // The empty value brings the comma that may be due.
+            json.writeRawValue("");
+            json.flush();
+            out.write(ascii, 0, length);
+        } else {
+            json.writeRawValue(new String(ascii, 0, length, StandardCharsets.US_ASCII));
         }
     }
 
