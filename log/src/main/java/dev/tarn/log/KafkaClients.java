@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
@@ -80,14 +81,18 @@ public final class KafkaClients {
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
-        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. That is common
-        // in a push, while the stream's cursors mostly idle.
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
+        int cores = Runtime.getRuntime().availableProcessors();
+        // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. The stream's records
+        // gather for this long too, so a process with cores to spare fetches them more often.
+        int waitMs = lane == Lane.LIVE ? Ints.constrainToRange(200 / cores, 25, 100) : 100;
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, waitMs);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
-        // With few cores, reads would wait behind a large fetch.
-        int burstBytes = Math.min(Runtime.getRuntime().availableProcessors(), 8) * (512 << 10);
+        // With few cores, reads would wait behind a large fetch. One partition alone must be able to reach the minimum.
+        int burstBytes = Math.max(lane.minFetchBytes, Math.min(cores, 8) * (512 << 10));
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.min(lane.batchBytes, burstBytes));
-        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int) shareOfHeap(64, 2 << 20, 16 << 20));
+        settings.put(
+                ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
+                (int) Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());

@@ -5,10 +5,10 @@ enum Lane {
     /** As LIVE, but each record is fetched at once. */
     CONTROL(2_000, 15_000, 1 << 20, 1, 1),
     /**
-     * Gives up on a silent broker early, and outlasts one failover. The broker gathers records until a fetch's wait is
-     * up, since a fetch and its trip down the feed cost a server far more than a record does.
+     * Gives up on a silent broker early, and outlasts one failover. The broker gathers a batch's worth of records, or
+     * until a fetch's wait is up, since a fetch and its trip down the feed cost a server far more than a record does.
      */
-    LIVE(2_000, 15_000, 1 << 20, 1, 256 << 10),
+    LIVE(2_000, 15_000, 1 << 20, 1, 1 << 20),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. */
     BULK(15_000, 180_000, 4 << 20, 2, 1);
 

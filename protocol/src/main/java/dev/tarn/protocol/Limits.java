@@ -23,7 +23,11 @@ public final class Limits {
     private Limits() {}
 
     public static void checkKey(byte[] key) {
-        check("A key's size in bytes", key.length, KEY_BYTES);
+        checkKeyLength(key.length);
+    }
+
+    public static void checkKeyLength(int length) {
+        check("A key's size in bytes", length, KEY_BYTES);
     }
 
     public static void checkValue(byte[] value) {

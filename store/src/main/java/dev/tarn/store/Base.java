@@ -111,7 +111,7 @@ public final class Base implements AutoCloseable {
                 Frame frame = reader.next();
                 if (frame.to() > from) {
                     addTo(feed, frame);
-                    bytes += frame.bytes().length;
+                    bytes += frame.size();
                 }
             }
         }
@@ -261,7 +261,7 @@ public final class Base implements AutoCloseable {
     private static Frame frame(long from, long to, ByteString block) {
         byte[] bytes = new byte[Frame.HEADER_BYTES + block.size()];
         block.copyTo(ByteBuffer.wrap(bytes, Frame.HEADER_BYTES, block.size()));
-        return Frame.stamp(bytes, from, to);
+        return Frame.stamp(bytes, bytes.length, from, to);
     }
 
     private static void addTo(BaseFeed.Builder feed, Frame frame) {
@@ -269,7 +269,7 @@ public final class Base implements AutoCloseable {
         if (frame.payloadBytes() > 0) {
             feed.addBlocksBuilder()
                     .setOffset(frame.to() - 1)
-                    .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
+                    .setBlock(ByteString.copyFrom(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
         }
     }
 }

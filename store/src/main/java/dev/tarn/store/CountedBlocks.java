@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import java.util.Arrays;
 import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -18,7 +19,7 @@ record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts
             while (reader.hasNext()) {
                 Frame frame = reader.next();
                 if (frame.payloadBytes() > 0 && frame.to() <= endOffset) {
-                    byte[] bytes = frame.bytes();
+                    byte[] bytes = Arrays.copyOf(frame.bytes(), frame.size());
                     Block block = parse(bytes, frame.to() - 1);
                     if (attempts.contains(block.attempt())) {
                         visitor.visit(block, bytes, reader.position() - bytes.length);

@@ -1,5 +1,7 @@
 package dev.tarn.store;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
 import dev.tarn.protocol.batch.Block.EntryVisitor;
@@ -28,12 +30,13 @@ public final class FeedChunk {
         this.frame = frame;
     }
 
-    /** Checks a received chunk whole, and keeps the array. Throws CORRUPT if anything is amiss. */
-    public static FeedChunk parse(byte[] bytes) {
+    /** Checks a received chunk whole. Throws CORRUPT if anything is amiss. */
+    public static FeedChunk parse(ByteString received) {
+        byte[] bytes = received.toByteArray();
         Frame frame = new Frame(bytes);
-        check(frame.intact() && bytes.length >= HEADER_BYTES, "is damaged");
+        check(frame.intact() && frame.size() == bytes.length && bytes.length >= HEADER_BYTES, "is damaged");
         check(0 <= frame.from() && frame.from() < frame.to(), "covers no offsets");
-        int entriesEnd = entriesEnd(bytes);
+        int entriesEnd = entriesEnd(bytes, bytes.length);
         check(entriesEnd >= HEADER_BYTES, "has a damaged clock");
         long next = frame.from();
         for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
@@ -55,16 +58,20 @@ public final class FeedChunk {
     }
 
     /** Fills in the header and the peaks, for which the array has left room. */
-    static FeedChunk stamp(byte[] bytes, long from, StreamState end) {
+    static FeedChunk stamp(byte[] bytes, int size, long from, StreamState end) {
         LittleEndian.putInt(bytes, EPOCH_AT, end.epoch());
-        putClock(bytes, end.clock());
+        putClock(bytes, size, end.clock());
         LittleEndian.putLong(bytes, TRIM_AT, end.trim());
         LittleEndian.putLong(bytes, COMPLETE_AT, end.completeAt());
-        return new FeedChunk(Frame.stamp(bytes, from, end.position()));
+        return new FeedChunk(Frame.stamp(bytes, size, from, end.position()));
     }
 
-    /** The encoded chunk, not to be changed. */
-    public byte[] bytes() {
+    public ByteString encoded() {
+        return UnsafeByteOperations.unsafeWrap(bytes(), 0, frame.size());
+    }
+
+    /** The array that the chunk starts. */
+    byte[] bytes() {
         return frame.bytes();
     }
 
@@ -82,7 +89,7 @@ public final class FeedChunk {
         return new StreamState(
                 to(),
                 LittleEndian.getInt(bytes, EPOCH_AT),
-                clock(bytes),
+                clock(bytes, frame.size()),
                 LittleEndian.getLong(bytes, TRIM_AT),
                 LittleEndian.getLong(bytes, COMPLETE_AT));
     }
@@ -99,7 +106,7 @@ public final class FeedChunk {
 
     void visit(EntryVisitor visitor) {
         byte[] bytes = bytes();
-        int entriesEnd = entriesEnd(bytes);
+        int entriesEnd = entriesEnd(bytes, frame.size());
         for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
             int size = StreamLayout.ENTRY.statedSize(bytes, entry, entriesEnd - entry);
             visitor.visit(entry, size);
@@ -107,9 +114,9 @@ public final class FeedChunk {
         }
     }
 
-    private static void putClock(byte[] bytes, LogClock clock) {
+    private static void putClock(byte[] bytes, int size, LogClock clock) {
         LittleEndian.putLong(bytes, CLOCK_AT, (long) clock.peaks().size() << LogClock.TIME_BITS | clock.latestMs());
-        int at = entriesEnd(bytes);
+        int at = entriesEnd(bytes, size);
         for (LogClock.Peak peak : clock.peaks()) {
             LittleEndian.putLong(bytes, at, peak.end());
             LittleEndian.putLong(bytes, at + Long.BYTES, peak.ms());
@@ -117,16 +124,16 @@ public final class FeedChunk {
         }
     }
 
-    private static LogClock clock(byte[] bytes) {
+    private static LogClock clock(byte[] bytes, int size) {
         ImmutableList.Builder<LogClock.Peak> peaks = ImmutableList.builder();
-        for (int at = entriesEnd(bytes); at < bytes.length; at += PEAK_BYTES) {
+        for (int at = entriesEnd(bytes, size); at < size; at += PEAK_BYTES) {
             peaks.add(new LogClock.Peak(LittleEndian.getLong(bytes, at), LittleEndian.getLong(bytes, at + Long.BYTES)));
         }
         return new LogClock(LittleEndian.getLong(bytes, CLOCK_AT) & LogClock.MAX_MS, peaks.build());
     }
 
-    private static int entriesEnd(byte[] bytes) {
-        return bytes.length - (int) (LittleEndian.getLong(bytes, CLOCK_AT) >>> LogClock.TIME_BITS) * PEAK_BYTES;
+    private static int entriesEnd(byte[] bytes, int size) {
+        return size - (int) (LittleEndian.getLong(bytes, CLOCK_AT) >>> LogClock.TIME_BITS) * PEAK_BYTES;
     }
 
     private static void check(boolean holds, String otherwise) {

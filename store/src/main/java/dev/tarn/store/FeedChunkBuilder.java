@@ -1,11 +1,13 @@
 package dev.tarn.store;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import com.google.protobuf.ByteString;
 import com.google.common.base.Preconditions;
 import java.util.Arrays;
 
 /** Builds one {@link FeedChunk} from entries in offset order. */
 public final class FeedChunkBuilder {
-    private final long from;
+    private long from;
     private byte[] bytes = new byte[FeedChunk.HEADER_BYTES];
     private int size = FeedChunk.HEADER_BYTES;
     private long nextOffset;
@@ -15,11 +17,29 @@ public final class FeedChunkBuilder {
         this.nextOffset = from;
     }
 
+    /** Makes room for so many more bytes of entries, which spares growing step by step. */
+    public void expect(int entryBytes) {
+        int needed = Math.addExact(size, entryBytes);
+        if (needed > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length * 2));
+        }
+    }
+
     /** Throws TOO_LARGE, and adds nothing, if the key or value is past the limits. */
     public FeedChunkBuilder add(StreamEntry entry) {
-        int start = reserve(entry.offset(), StreamLayout.ENTRY.sizeOf(entry.key(), entry.value()));
-        StreamLayout.write(bytes, start, entry);
+        return add(unsafeWrap(entry.key()), entry.offset(), entry.kind(), unsafeWrap(entry.value()));
+    }
+
+    /** The same from an entry's parts, which are copied just once. */
+    public FeedChunkBuilder add(ByteString key, long offset, StreamEntry.Kind kind, ByteString value) {
+        int start = reserve(offset, StreamLayout.ENTRY.sizeOf(key.size(), value.size()));
+        StreamLayout.write(bytes, start, key, offset, kind, value);
         return this;
+    }
+
+    /** The entry that was added when the chunk had this {@link #size}. */
+    public StreamEntry entryAt(int start) {
+        return StreamLayout.read(bytes, start);
     }
 
     /** The size in bytes of the chunk so far. */
@@ -39,7 +59,16 @@ public final class FeedChunkBuilder {
     FeedChunk finish(StreamState end) {
         long to = end.position();
         Preconditions.checkArgument(to > from && to >= nextOffset, "A chunk from %s can't end at %s", from, to);
-        return FeedChunk.stamp(Arrays.copyOf(bytes, size + FeedChunk.peakBytes(end.clock())), from, end);
+        int peakBytes = FeedChunk.peakBytes(end.clock());
+        expect(peakBytes);
+        return FeedChunk.stamp(bytes, size + peakBytes, from, end);
+    }
+
+    /** Starts another chunk in the same array, which spoils the last one. */
+    void restart(long offset) {
+        from = offset;
+        nextOffset = offset;
+        size = FeedChunk.HEADER_BYTES;
     }
 
     /** Adds an encoded entry, with the checksum that it has had since the leader made it. */
@@ -51,11 +80,9 @@ public final class FeedChunkBuilder {
     private int reserve(long offset, int entrySize) {
         Preconditions.checkArgument(offset >= nextOffset, "The entry at offset %s is out of order", offset);
         nextOffset = offset + 1;
+        expect(entrySize);
         int start = size;
-        size = Math.addExact(size, entrySize);
-        if (size > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
-        }
+        size += entrySize;
         return start;
     }
 }

@@ -50,12 +50,13 @@ final class FeedReader {
 
     private void add(FeedChunk stored) {
         byte[] bytes = stored.bytes();
+        chunk.expect(stored.frame().size());
         stored.visit((start, size) -> {
             if (StreamLayout.offset(bytes, start) >= firstWanted) {
                 chunk.copy(bytes, start, size);
             }
         });
         end = end.then(stored.end());
-        bytesRead += bytes.length;
+        bytesRead += stored.frame().size();
     }
 }

@@ -6,7 +6,7 @@ import dev.tarn.protocol.batch.LittleEndian;
 
 /**
  * The unit of appending: {@code crc32c:4 format:4 size:4 payloadCrc32c:4 from:8 to:8}, then a payload that stands for
- * the log offsets {@code [from, to)}.
+ * the log offsets {@code [from, to)}. It starts its array, which may go on after it.
  */
 record Frame(byte[] bytes) {
     static final int HEADER_BYTES = 32;
@@ -19,10 +19,10 @@ record Frame(byte[] bytes) {
     private static final int TO_AT = 24;
 
     /** Fills in the header, for which the array has left room. */
-    static Frame stamp(byte[] bytes, long from, long to) {
+    static Frame stamp(byte[] bytes, int size, long from, long to) {
         LittleEndian.putInt(bytes, FORMAT_AT, FORMAT);
-        LittleEndian.putInt(bytes, SIZE_AT, bytes.length);
-        LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc(bytes));
+        LittleEndian.putInt(bytes, SIZE_AT, size);
+        LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc(bytes, size));
         LittleEndian.putLong(bytes, FROM_AT, from);
         LittleEndian.putLong(bytes, TO_AT, to);
         Crc.stamp(bytes, 0, HEADER_BYTES);
@@ -40,7 +40,12 @@ record Frame(byte[] bytes) {
     }
 
     boolean intact() {
-        return statedSize(bytes) == bytes.length && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes);
+        int size = statedSize(bytes);
+        return size >= 0 && size <= bytes.length && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes, size);
+    }
+
+    int size() {
+        return LittleEndian.getInt(bytes, SIZE_AT);
     }
 
     long from() {
@@ -52,10 +57,10 @@ record Frame(byte[] bytes) {
     }
 
     int payloadBytes() {
-        return bytes.length - HEADER_BYTES;
+        return size() - HEADER_BYTES;
     }
 
-    private static int payloadCrc(byte[] bytes) {
-        return Crc.of(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    private static int payloadCrc(byte[] bytes, int size) {
+        return Crc.of(bytes, HEADER_BYTES, size - HEADER_BYTES);
     }
 }

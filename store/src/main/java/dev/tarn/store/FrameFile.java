@@ -104,7 +104,7 @@ final class FrameFile {
     private void writeOrUndo(FileChannel channel, List<Frame> frames) throws IOException {
         try {
             for (Frame frame : frames) {
-                Disk.write(channel, ByteBuffer.wrap(frame.bytes()));
+                Disk.write(channel, ByteBuffer.wrap(frame.bytes(), 0, frame.size()));
             }
         } catch (IOException e) {
             channel.truncate(size);
@@ -115,7 +115,7 @@ final class FrameFile {
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.
     private void admit(Frame frame) {
         long position = size;
-        size = position + frame.bytes().length;
+        size = position + frame.size();
         directory.add(frame.from(), position);
         to = frame.to();
     }

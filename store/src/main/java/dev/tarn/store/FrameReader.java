@@ -9,13 +9,17 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range of a file frame by frame. It bypasses the mapping, so that the kernel reads ahead. */
+/**
+ * Reads a range of a file frame by frame, each into the array of the one before. It bypasses the mapping, so that the
+ * kernel reads ahead.
+ */
 final class FrameReader implements AutoCloseable {
     private static final int BUFFER_BYTES = 32 << 10;
 
     private final Path path;
     private final long end;
     private final InputStream in;
+    private byte[] bytes = new byte[Frame.HEADER_BYTES];
     private long position;
 
     FrameReader(Path path, long start, long end) {
@@ -51,13 +55,15 @@ final class FrameReader implements AutoCloseable {
     @Nullable
     Frame nextIfIntact() {
         try {
-            byte[] header = in.readNBytes(Frame.HEADER_BYTES);
-            int size = Frame.statedSize(header);
+            int size = in.readNBytes(bytes, 0, Frame.HEADER_BYTES) < Frame.HEADER_BYTES ? -1 : Frame.statedSize(bytes);
             if (size < 0 || size > end - position) {
                 return null;
             }
-            Frame frame = new Frame(Arrays.copyOf(header, size));
-            int read = in.readNBytes(frame.bytes(), header.length, frame.payloadBytes());
+            if (size > bytes.length) {
+                bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
+            }
+            Frame frame = new Frame(bytes);
+            int read = in.readNBytes(bytes, Frame.HEADER_BYTES, frame.payloadBytes());
             if (read < frame.payloadBytes() || !frame.intact()) {
                 return null;
             }

@@ -37,7 +37,7 @@ record SealedBase(
         blocks.directory().encode(header);
         try (FileChannel channel = FileChannel.open(path, WRITE, CREATE, TRUNCATE_EXISTING)) {
             Disk.write(
-                    channel, ByteBuffer.wrap(Frame.stamp(frame, 0, blocks.to()).bytes()));
+                    channel, ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()));
             channel.position(slotsStart(size));
             for (long at = 0; at < slots.byteSize(); at += SLICE_BYTES) {
                 long length = Math.min(SLICE_BYTES, slots.byteSize() - at);
@@ -55,7 +55,7 @@ record SealedBase(
         try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes)) {
             frame = reader.next();
         }
-        ByteBuffer header = payload(frame.bytes());
+        ByteBuffer header = payload(frame.bytes()).limit(frame.size());
         long dataBytes = header.getLong();
         long endOffset = header.getLong();
         long slotBytes = header.getLong();
@@ -63,7 +63,7 @@ record SealedBase(
         for (int left = header.getInt(); left > 0; left--) {
             attempts.add(header.getLong());
         }
-        long slotsStart = slotsStart(frame.bytes().length);
+        long slotsStart = slotsStart(frame.size());
         if (indexBytes != slotsStart + slotBytes) {
             throw Failures.damaged(indexPath);
         }

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.runtime.Pause;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,14 +12,17 @@ final class SegmentMerger {
     /** Where in the new file a key's entry went. */
     record Copy(long hash, long identity, int position) {}
 
+    private static final int PAUSE_EVERY_BYTES = 128 << 10;
+
     private final List<Copy> copies = new ArrayList<>();
     private final StreamTable table;
     private final FrameFile target;
     private final long trim;
     private final int chunkBytes;
-    private FeedChunkBuilder chunk;
+    private final FeedChunkBuilder chunk;
     private StreamState end;
     private long completeAt;
+    private int unpausedBytes;
 
     SegmentMerger(StreamTable table, FrameFile target, long trim, int chunkBytes) {
         this.table = table;
@@ -64,11 +68,16 @@ final class SegmentMerger {
         if (chunk.size() - FeedChunk.HEADER_BYTES >= chunkBytes) {
             flush();
         }
+        unpausedBytes += source.frame().size();
+        if (unpausedBytes >= PAUSE_EVERY_BYTES) {
+            unpausedBytes = 0;
+            Pause.forReads();
+        }
     }
 
     private void flush() {
         StreamState marks = new StreamState(end.position(), end.epoch(), end.clock(), trim, completeAt);
         target.append(List.of(chunk.finish(end.then(marks)).frame()));
-        chunk = new FeedChunkBuilder(end.position());
+        chunk.restart(end.position());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.batch.LittleEndian;
@@ -30,14 +31,14 @@ final class StreamLayout {
         return KeyHash.of(bytes, entry + ENTRY.headerBytes(), EntryLayout.keyLength(bytes, entry));
     }
 
-    static void write(byte[] bytes, int entry, StreamEntry source) {
-        bytes[entry + KIND_AT] = switch (source.kind()) {
+    static void write(byte[] bytes, int entry, ByteString key, long offset, Kind kind, ByteString value) {
+        bytes[entry + KIND_AT] = switch (kind) {
             case PUT -> PUT;
             case DELETE -> DELETE;
             case COMPOSED -> COMPOSED;
         };
-        LittleEndian.putLong(bytes, entry + OFFSET_AT, source.offset());
-        ENTRY.write(bytes, entry, source.key(), source.value());
+        LittleEndian.putLong(bytes, entry + OFFSET_AT, offset);
+        ENTRY.write(bytes, entry, key, value);
     }
 
     static StreamEntry read(byte[] bytes, int entry) {

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.runtime.Pause;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -248,7 +249,7 @@ public final class StreamStore implements AutoCloseable {
 
     private void append(FeedChunk chunk) {
         table.reserve(chunk);
-        int size = chunk.bytes().length;
+        int size = chunk.frame().size();
         long limit = policy.segmentBytes(table.liveBytes());
         Segment segment = tail;
         if (segment != null
@@ -307,6 +308,7 @@ public final class StreamStore implements AutoCloseable {
             synchronized (table) {
                 table.relocate(some, merged);
             }
+            Pause.forReads();
         }
         synchronized (table) {
             table.replace(run, merged);

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import static com.google.protobuf.ByteString.copyFrom;
 import static dev.tarn.store.Fixtures.CORRUPT;
 import static dev.tarn.store.Fixtures.applyPut;
 import static dev.tarn.store.Fixtures.assertFails;
@@ -130,17 +131,17 @@ class DamageTest {
         byte[] chunk = new FeedChunkBuilder(3)
                 .add(put(0, 4, "value"))
                 .finish(6, 1, LogClock.at(1))
-                .bytes();
+                .encoded().toByteArray();
         for (int at = 0; at < chunk.length; at++) {
             byte[] flipped = chunk.clone();
             flipped[at] ^= 4;
             byte[] cut = Arrays.copyOf(chunk, at);
-            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(flipped));
-            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(cut));
+            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(copyFrom(flipped)));
+            assertFails(ErrorCode.CORRUPT, () -> FeedChunk.parse(copyFrom(cut)));
         }
         assertFails(
                 ErrorCode.CORRUPT,
-                () -> FeedChunk.parse(Frame.stamp(chunk, 5, 6).bytes()));
+                () -> FeedChunk.parse(copyFrom(Frame.stamp(chunk, chunk.length, 5, 6).bytes())));
     }
 
     private StreamStore filledStream() {

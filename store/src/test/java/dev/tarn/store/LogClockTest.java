@@ -35,7 +35,7 @@ class LogClockTest {
     private static LogClock throughAChunk(LogClock clock) {
         FeedChunk sent =
                 new FeedChunkBuilder(0).add(Fixtures.put(0, 0, "value")).finish(1, 1, clock);
-        FeedChunk received = FeedChunk.parse(sent.bytes());
+        FeedChunk received = FeedChunk.parse(sent.encoded());
         assertThat(received.entries()).hasSize(1);
         return received.end().clock();
     }

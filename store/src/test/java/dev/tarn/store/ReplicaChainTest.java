@@ -115,7 +115,7 @@ class ReplicaChainTest {
         assertThat(chunk == null)
                 .isEqualTo(target.state().position() >= source.state().position());
         if (chunk != null) {
-            assertThat(target.apply(FeedChunk.parse(chunk.bytes()))).isTrue();
+            assertThat(target.apply(FeedChunk.parse(chunk.encoded()))).isTrue();
         }
     }
 

@@ -106,7 +106,7 @@ final class StoreBenchmark {
                     from < keys ? IntStream.range(from, from + BATCH_KEYS) : random.ints(BATCH_KEYS, 0, keys);
             FeedChunk chunk = chunk(from, chosen, value);
             store.apply(chunk);
-            written += chunk.bytes().length;
+            written += chunk.encoded().size();
             long before = store.diskBytes() - store.compactedBytes();
             store.compact();
             worstDisk = Math.max(worstDisk, (double) (before + store.compactedBytes()) / store.liveBytes());

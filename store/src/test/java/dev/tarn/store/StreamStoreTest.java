@@ -72,7 +72,7 @@ class StreamStoreTest {
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, large);
             applyPut(store, 1, "small");
-            assertThat(FeedChunk.parse(store.readFeed(0, 1).bytes()).entries()).hasSize(1);
+            assertThat(FeedChunk.parse(store.readFeed(0, 1).encoded()).entries()).hasSize(1);
         }
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             assertThat(read(store, null, 0, 2)).isEqualTo(List.of(large, "small"));
@@ -210,7 +210,7 @@ class StreamStoreTest {
             long from = random.nextLong(store.state().position() + 1);
             FeedChunk chunk = store.readFeed(from, 20_000);
             if (chunk != null) {
-                assertThat(FeedChunk.parse(chunk.bytes()).from()).isEqualTo(from);
+                assertThat(FeedChunk.parse(chunk.encoded()).from()).isEqualTo(from);
             }
         };
     }

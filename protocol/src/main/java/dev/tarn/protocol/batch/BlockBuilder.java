@@ -20,12 +20,12 @@ public final class BlockBuilder {
 
     /** Whether the entry keeps the block within {@link #TARGET_BYTES}. An empty block takes any entry. */
     public boolean fits(byte[] key, byte[] value) {
-        return isEmpty() || size + EntryLayout.BASE.sizeOf(key, value) <= TARGET_BYTES;
+        return isEmpty() || size + EntryLayout.BASE.sizeOf(key.length, value.length) <= TARGET_BYTES;
     }
 
     /** Adds an entry. Finish the block first unless it {@link #fits}, or the block may outgrow a log record. */
     public void add(byte[] key, byte[] value) {
-        int entrySize = EntryLayout.BASE.sizeOf(key, value);
+        int entrySize = EntryLayout.BASE.sizeOf(key.length, value.length);
         if (size + entrySize > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size + entrySize, bytes.length * 2));
         }

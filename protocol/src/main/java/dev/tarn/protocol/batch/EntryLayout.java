@@ -1,5 +1,6 @@
 package dev.tarn.protocol.batch;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.protocol.Limits;
 
 /**
@@ -29,19 +30,29 @@ public record EntryLayout(int headerBytes, int maxValueBytes) {
     }
 
     /** The size that an entry would have. Refuses a key or value past the limits. */
-    public int sizeOf(byte[] key, byte[] value) {
-        Limits.checkKey(key);
-        Limits.check("A value's size in bytes", value.length, maxValueBytes);
-        return headerBytes + key.length + value.length;
+    public int sizeOf(int keyLength, int valueLength) {
+        Limits.checkKeyLength(keyLength);
+        Limits.check("A value's size in bytes", valueLength, maxValueBytes);
+        return headerBytes + keyLength + valueLength;
     }
 
     /** Writes an entry whose further header fields are already in place. */
     public void write(byte[] bytes, int entry, byte[] key, byte[] value) {
-        LittleEndian.putUnsignedShort(bytes, entry + KEY_LENGTH, key.length);
-        LittleEndian.putInt(bytes, entry + VALUE_LENGTH, value.length);
         System.arraycopy(key, 0, bytes, entry + headerBytes, key.length);
         System.arraycopy(value, 0, bytes, entry + headerBytes + key.length, value.length);
-        Crc.stamp(bytes, entry, headerBytes + key.length + value.length);
+        stamp(bytes, entry, key.length, value.length);
+    }
+
+    public void write(byte[] bytes, int entry, ByteString key, ByteString value) {
+        key.copyTo(bytes, entry + headerBytes);
+        value.copyTo(bytes, entry + headerBytes + key.size());
+        stamp(bytes, entry, key.size(), value.size());
+    }
+
+    private void stamp(byte[] bytes, int entry, int keyLength, int valueLength) {
+        LittleEndian.putUnsignedShort(bytes, entry + KEY_LENGTH, keyLength);
+        LittleEndian.putInt(bytes, entry + VALUE_LENGTH, valueLength);
+        Crc.stamp(bytes, entry, headerBytes + keyLength + valueLength);
     }
 
     /** The size that an entry's header states, or -1 if it is past the limits or the bytes available. */

@@ -77,7 +77,7 @@ public final class FeedServer {
     }
 
     private static Reply withChunk(StreamFeed.Builder feed, FeedChunk chunk) {
-        return reply(feed.setChunk(UnsafeByteOperations.unsafeWrap(chunk.bytes())));
+        return reply(feed.setChunk(chunk.encoded()));
     }
 
     private static StreamFeed.Builder standing(HostedReplica replica, long arrivedMs) {

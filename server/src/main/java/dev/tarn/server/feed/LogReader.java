@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
@@ -141,7 +142,11 @@ final class LogReader implements StreamSource {
         DatasetView view = host.catalog().dataset(replica.id().datasetId());
         boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > batch.savedByMs();
         RecordScreen screen = replica.screen();
-        Supplier<StreamWriter.Written> job = () -> replica.writer().write(batch.records(), screen, schemasCurrent);
+        Supplier<StreamWriter.Written> job = () -> {
+            StreamWriter.Written written = replica.writer().write(batch.records(), screen, schemasCurrent);
+            Pause.forReads();
+            return written;
+        };
         if (replica.view().caughtUp()) {
             return replica.change(activity, host.resources().live().work(), job);
         }

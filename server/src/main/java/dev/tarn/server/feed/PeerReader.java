@@ -103,7 +103,7 @@ final class PeerReader implements StreamSource {
 
     private static FeedChunk parse(Answer answer) {
         try {
-            return FeedChunk.parse(answer.feed().getChunk().toByteArray());
+            return FeedChunk.parse(answer.feed().getChunk());
         } catch (TarnException damaged) {
             // The fault is the peer's or the network's, so it must not pass for damage to this replica.
             throw new TarnException(

@@ -1,5 +1,8 @@
 package dev.tarn.server.feed;
 
+import java.io.IOException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -35,6 +38,10 @@ final class RecordScreen {
         fingerprints = dataset.getSchemasList().stream()
                 .mapToLong(schema -> KeyHash.of(schema.getBytes(UTF_8)))
                 .toArray();
+    }
+
+    boolean takesUpdates() {
+        return !codec.isBytes();
     }
 
     Dataset dataset() {
@@ -84,10 +91,15 @@ final class RecordScreen {
         return Optional.of(record);
     }
 
+    /** The record's key and value stay in the array. */
     private static StreamRecord parse(byte[] bytes) {
+        CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+        in.enableAliasing(true);
         try {
-            return StreamRecord.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            StreamRecord record = StreamRecord.parseFrom(in);
+            in.checkLastTagWas(0);
+            return record;
+        } catch (IOException e) {
             throw new TarnException(ErrorCode.INVALID, "The record is malformed", e);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * left over from an earlier source is harmless. The synchronized methods block; the others run on the loop.
  */
 final class StreamWriter {
+    /** The most by which a put's or a delete's entry is larger than its record. */
+    private static final int ENTRY_GROWTH_BYTES = 16;
+
     private final StreamStore store;
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
@@ -87,6 +91,11 @@ final class StreamWriter {
     /** Turns as many of the records as it can into one chunk, and applies that. */
     synchronized Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent) {
         Draft draft = new Draft(store.state(), screen, schemasCurrent);
+        int bytes = 0;
+        for (LogRecord record : records) {
+            bytes += record.value().length + ENTRY_GROWTH_BYTES;
+        }
+        draft.chunk.expect(bytes);
         Obstacle obstacle = Obstacle.NONE;
         for (int i = 0; i < records.size() && obstacle == Obstacle.NONE; i++) {
             LogRecord record = records.get(i);
@@ -104,7 +113,9 @@ final class StreamWriter {
         private final RecordScreen screen;
         private final boolean schemasCurrent;
         private final FeedChunkBuilder chunk;
-        private final Map<ByteString, StreamEntry> written = new HashMap<>();
+        /** Where each key's last entry starts in the chunk, for the partial updates after it. */
+        private final Map<ByteString, Integer> written = new HashMap<>();
+
         private @Nullable LogRecord last;
         private LogClock clock;
 
@@ -140,10 +151,16 @@ final class StreamWriter {
         }
 
         private void addEntry(StreamRecord record, LogRecord logged) {
-            StreamEntry entry = entry(record, logged);
+            ByteString key = record.getKey();
+            long ttlMs = screen.dataset().getSpec().getTtlMs();
+            Kind kind = record.hasDelete() ? Kind.DELETE : record.hasPut() && ttlMs == 0 ? Kind.PUT : Kind.COMPOSED;
+            ByteString value = kind == Kind.COMPOSED ? compose(record, logged, ttlMs) : record.getPut();
+            int entryStart = chunk.size();
             try {
-                chunk.add(entry);
-                written.put(record.getKey(), entry);
+                chunk.add(key, logged.offset(), kind, value);
+                if (screen.takesUpdates()) {
+                    written.put(key, entryStart);
+                }
             } catch (TarnException tooLarge) {
                 skip(logged, tooLarge);
             }
@@ -153,27 +170,20 @@ final class StreamWriter {
             skipped.add("offset " + logged.offset() + ": " + cause.getMessage());
         }
 
-        private StreamEntry entry(StreamRecord record, LogRecord logged) {
+        private ByteString compose(StreamRecord record, LogRecord logged, long ttlMs) {
             byte[] key = record.getKey().toByteArray();
-            long ttlMs = screen.dataset().getSpec().getTtlMs();
             Composed composed;
             if (record.hasSet()) {
-                StreamEntry inChunk = written.get(record.getKey());
-                composed = Composed.of(inChunk != null ? inChunk : store.get(key))
+                Integer inChunk = written.get(record.getKey());
+                composed = Composed.of(inChunk != null ? chunk.entryAt(inChunk) : store.get(key))
                         .update(logged.offset(), record.getSet(), clock);
             } else {
-                Kind kind = record.hasPut() ? Kind.PUT : Kind.DELETE;
-                StreamEntry whole = new StreamEntry(
-                        key, logged.offset(), kind, record.getPut().toByteArray());
-                if (kind == Kind.DELETE || ttlMs == 0) {
-                    return whole;
-                }
-                composed = Composed.of(whole);
+                composed = Composed.of(new StreamEntry(key, logged.offset(), Kind.PUT, record.getPut().toByteArray()));
             }
             if (ttlMs > 0) {
                 composed = composed.expiringAt(LongMath.saturatedAdd(logged.appendTimeMs(), ttlMs));
             }
-            return new StreamEntry(key, logged.offset(), Kind.COMPOSED, composed.toBytes());
+            return UnsafeByteOperations.unsafeWrap(composed.toBytes());
         }
 
         void apply() {
