@@ -90,9 +90,8 @@ public final class KafkaClients {
         // With few cores, reads would wait behind a large fetch. One partition alone must be able to reach the minimum.
         int burstBytes = Math.max(lane.minFetchBytes, Math.min(cores, 8) * (512 << 10));
         settings.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.min(lane.batchBytes, burstBytes));
-        settings.put(
-                ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
-                (int) Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
+        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int)
+                Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());

@@ -2,18 +2,16 @@ package dev.tarn.store;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableSet;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +29,9 @@ public final class Base implements AutoCloseable {
     /** Left to the seal, all replicas would flush at once, and stall whatever else syncs to that disk. */
     private static final long SYNC_EVERY_BYTES = 8 << 20;
 
+    /** Past this, appending waits for the disk. */
+    private static final long MAX_UNSYNCED_BYTES = 8 * SYNC_EVERY_BYTES;
+
     private static final String BLOCKS = "blocks";
     private static final String INDEX = "index";
     private static final String INDEX_DRAFT = "index.tmp";
@@ -40,12 +41,14 @@ public final class Base implements AutoCloseable {
     private volatile @Nullable SealedBase sealed;
     private volatile @Nullable Coding coding;
     private volatile boolean closed;
-    private long syncedBytes;
+    private volatile long syncedBytes;
+    private volatile Arrivals arrivals;
 
     private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed) {
         this.directory = directory;
         this.blocks = blocks;
         this.sealed = sealed;
+        arrivals = new Arrivals(blocks.size() == 0);
     }
 
     /** Creates a base, or reopens one. If it was not sealed, it resumes after its last whole block. */
@@ -79,48 +82,65 @@ public final class Base implements AutoCloseable {
         if (from != position() || sealed()) {
             return false;
         }
-        List<Frame> frames = new ArrayList<>();
-        long next = from;
-        for (OffsetBlock block : feed.getBlocksList()) {
-            if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
-                throw Failures.corrupt("The block at offset " + block.getOffset() + " is out of order");
-            }
-            frames.add(frame(next, block.getOffset() + 1, block.getBlock()));
-            next = block.getOffset() + 1;
+        if (blocks.size() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+            sync();
         }
-        if (next < feed.getTo()) {
-            frames.add(frame(next, feed.getTo(), ByteString.EMPTY));
+        if (blocks.size() >= FileAppender.PAGE_BYTES) {
+            blocks.appender().gather();
         }
-        if (blocks.size() - syncedBytes >= SYNC_EVERY_BYTES) {
-            Disk.sync(blocks.path());
-            syncedBytes = blocks.size();
-        }
-        blocks.append(frames);
+        FramedBlocks framed = new FramedBlocks(from, feed);
+        long position = blocks.size();
+        blocks.append(framed.headers, framed.parts);
+        framed.addTo(arrivals, position);
         return true;
+    }
+
+    /** Whether enough has been appended to make a {@link #sync} worth while. */
+    public boolean needsSync() {
+        return !sealed() && blocks.size() - syncedBytes >= SYNC_EVERY_BYTES;
+    }
+
+    /** Takes load off the seal. Appending goes on meanwhile. */
+    public void sync() {
+        long size = blocks.size();
+        Disk.sync(blocks.path());
+        syncedBytes = size;
     }
 
     /** The blocks from an offset on, until they pass {@code maxBytes}. With nothing new, {@code to} is {@code from}. */
     public BaseFeed read(long from, int maxBytes) {
         checkOpen();
         BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(from);
-        if (from >= position()) {
-            return feed.build();
+        Arrivals known = arrivals;
+        long bytes = 0;
+        for (OffsetBlock block = known.recent(from);
+                block != null && (bytes == 0 || bytes < maxBytes);
+                block = known.recent(feed.getTo())) {
+            feed.addBlocks(block).setTo(block.getOffset() + 1);
+            bytes += Frame.HEADER_BYTES + block.getBlock().size();
         }
-        try (FrameReader reader = blocks.readNear(from)) {
-            for (long bytes = 0; reader.hasNext() && (bytes == 0 || bytes < maxBytes); ) {
+        if (feed.getTo() < position() && (bytes == 0 || bytes < maxBytes)) {
+            readFile(feed, bytes, maxBytes);
+        }
+        return feed.build();
+    }
+
+    private void readFile(BaseFeed.Builder feed, long bytesSoFar, int maxBytes) {
+        try (FrameReader reader = blocks.readNear(feed.getTo())) {
+            for (long bytes = bytesSoFar; reader.hasNext() && (bytes == 0 || bytes < maxBytes); ) {
                 Frame frame = reader.next();
-                if (frame.to() > from) {
+                if (frame.to() > feed.getTo()) {
+                    reader.giveAwayArray();
                     addTo(feed, frame);
                     bytes += frame.size();
                 }
             }
         }
-        return feed.build();
     }
 
     /**
-     * Indexes the blocks that the manifest counts, and makes the base durable and readable. Takes about as long as
-     * reading it. The position must have reached the partition's end offset.
+     * Indexes the blocks that the manifest counts, and makes the base durable and readable. The
+     * position must have reached the partition's end offset.
      *
      * @throws BadPushException for a duplicate key, a malformed block, or totals that differ from the manifest's
      */
@@ -131,17 +151,23 @@ public final class Base implements AutoCloseable {
         }
         PartitionManifest expected = manifest.getPartitions(partition);
         Preconditions.checkState(position() >= expected.getEndOffset(), "%s lacks blocks", directory);
-        blocks.append(List.of()); // An empty partition has no file yet.
+        blocks.append(List.of(), List.of()); // An empty partition has no file yet.
+        blocks.appender().writeUpTo(blocks.size());
+        blocks.appender().stopGathering();
         Path draft = directory.resolve(INDEX_DRAFT);
         try {
             ImmutableSet<Long> attempts = ImmutableSet.copyOf(manifest.getAttemptsList());
             BaseIndexer.build(
-                    new CountedBlocks(blocks, expected.getEndOffset(), attempts), BlockTotals.of(expected), draft);
+                    new CountedBlocks(blocks, expected.getEndOffset(), attempts),
+                    arrivals.keys(),
+                    BlockTotals.of(expected),
+                    draft);
             Disk.sync(blocks.path());
             Disk.publish(draft, directory.resolve(INDEX));
         } finally {
             Disk.delete(draft);
         }
+        arrivals = new Arrivals(false);
         sealed = SealedBase.open(blocks.path(), directory.resolve(INDEX));
     }
 
@@ -162,7 +188,7 @@ public final class Base implements AutoCloseable {
     /** Hands over each key and value of a sealed base, in the order of the batch log. */
     public void forEach(BiConsumer<byte[], byte[]> action) {
         SealedBase base = requireSealed();
-        new CountedBlocks(blocks, base.endOffset(), base.attempts()).forEach((block, _, _) -> block.forEach(action));
+        new CountedBlocks(blocks, base.endOffset(), base.attempts()).forEach(0, (block, _, _) -> block.forEach(action));
     }
 
     /**
@@ -209,6 +235,7 @@ public final class Base implements AutoCloseable {
         SealedBase base = sealed;
         if (!closed) {
             closed = true;
+            stopAppending();
             if (base != null) {
                 base.close();
             }
@@ -226,6 +253,16 @@ public final class Base implements AutoCloseable {
     @Nullable
     SealedBase readable() {
         return sealed;
+    }
+
+    private void stopAppending() {
+        try {
+            blocks.appender().writeUpTo(blocks.size());
+        } catch (TarnException _) {
+            // As after a crash, the last blocks will be fetched again.
+        } finally {
+            blocks.appender().stopGathering();
+        }
     }
 
     private void useMappings(Runnable action) {
@@ -257,19 +294,12 @@ public final class Base implements AutoCloseable {
         }
     }
 
-    /** A block lies at its frame's last offset. A frame without a payload covers a gap in the log. */
-    private static Frame frame(long from, long to, ByteString block) {
-        byte[] bytes = new byte[Frame.HEADER_BYTES + block.size()];
-        block.copyTo(ByteBuffer.wrap(bytes, Frame.HEADER_BYTES, block.size()));
-        return Frame.stamp(bytes, bytes.length, from, to);
-    }
-
     private static void addTo(BaseFeed.Builder feed, Frame frame) {
         feed.setTo(frame.to());
         if (frame.payloadBytes() > 0) {
             feed.addBlocksBuilder()
                     .setOffset(frame.to() - 1)
-                    .setBlock(ByteString.copyFrom(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
+                    .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
         }
     }
 }

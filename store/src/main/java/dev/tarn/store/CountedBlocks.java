@@ -1,6 +1,5 @@
 package dev.tarn.store;
 
-import java.util.Arrays;
 import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -10,19 +9,26 @@ import dev.tarn.protocol.batch.Block;
 record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts) {
     @FunctionalInterface
     interface Visitor {
-        /** The bytes, which are the block's frame, lie at {@code position} in the file. */
-        void visit(Block block, byte[] bytes, long position);
+        /** The block lies at an offset of the log, and a position of the file. It is valid only during the call. */
+        void visit(Block block, long offset, long position);
     }
 
-    void forEach(Visitor visitor) {
-        try (FrameReader reader = file.readNear(0)) {
+    boolean counts(long offset, long attempt) {
+        return offset < endOffset && attempts.contains(attempt);
+    }
+
+    void forEach(long fromOffset, Visitor visitor) {
+        if (fromOffset >= endOffset) {
+            return;
+        }
+        try (FrameReader reader = file.readNear(fromOffset)) {
             while (reader.hasNext()) {
                 Frame frame = reader.next();
-                if (frame.payloadBytes() > 0 && frame.to() <= endOffset) {
-                    byte[] bytes = Arrays.copyOf(frame.bytes(), frame.size());
-                    Block block = parse(bytes, frame.to() - 1);
-                    if (attempts.contains(block.attempt())) {
-                        visitor.visit(block, bytes, reader.position() - bytes.length);
+                long offset = frame.to() - 1;
+                if (frame.payloadBytes() > 0 && offset >= fromOffset && offset < endOffset) {
+                    Block block = parse(frame, offset);
+                    if (counts(offset, block.attempt())) {
+                        visitor.visit(block, offset, reader.position() - frame.payloadBytes());
                     }
                 }
             }
@@ -30,9 +36,9 @@ record CountedBlocks(FrameFile file, long endOffset, ImmutableSet<Long> attempts
     }
 
     /** The frame around it was intact, so a bad block was already bad in the log. */
-    private static Block parse(byte[] bytes, long offset) {
+    private static Block parse(Frame frame, long offset) {
         try {
-            return Block.parse(bytes, Frame.HEADER_BYTES);
+            return Block.parse(frame.bytes(), Frame.HEADER_BYTES, frame.size());
         } catch (TarnException e) {
             if (e.code() == ErrorCode.NEWER_FORMAT) {
                 throw e;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** File operations that fail with a TarnException. */
 final class Disk {
-    /** The JDK keeps, per thread, a direct buffer as large as its largest write. */
+    /** The JDK keeps, per thread, a direct buffer as large as its largest write from the heap. */
     private static final int WRITE_BYTES = 1 << 20;
 
     private Disk() {}
@@ -36,10 +36,14 @@ final class Disk {
         }
     }
 
-    static void write(FileChannel channel, ByteBuffer bytes) throws IOException {
+    /** Returns the position after the bytes. */
+    static long write(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
+        long next = position;
         for (int end = bytes.limit(); bytes.position() < end; ) {
-            channel.write(bytes.limit(Math.min(end, bytes.position() + WRITE_BYTES)));
+            next += channel.write(
+                    bytes.isDirect() ? bytes : bytes.limit(Math.min(end, bytes.position() + WRITE_BYTES)), next);
         }
+        return next;
     }
 
     static void sync(Path path) {

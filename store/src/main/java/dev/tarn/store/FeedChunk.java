@@ -1,10 +1,9 @@
 package dev.tarn.store;
 
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
-import dev.tarn.protocol.batch.Block.EntryVisitor;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.protocol.batch.LittleEndian;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +24,12 @@ public final class FeedChunk {
 
     private final Frame frame;
 
+    /** Receives where an entry lies in the chunk's array. */
+    @FunctionalInterface
+    interface EntryVisitor {
+        void visit(int start, int size);
+    }
+
     /** For a frame that this store wrote and whose checksum has been checked. */
     FeedChunk(Frame frame) {
         this.frame = frame;
@@ -32,7 +37,8 @@ public final class FeedChunk {
 
     /** Checks a received chunk whole. Throws CORRUPT if anything is amiss. */
     public static FeedChunk parse(ByteString received) {
-        byte[] bytes = received.toByteArray();
+        ArrayRange range = ArrayRange.of(received);
+        byte[] bytes = range.length() == range.array().length ? range.array() : received.toByteArray();
         Frame frame = new Frame(bytes);
         check(frame.intact() && frame.size() == bytes.length && bytes.length >= HEADER_BYTES, "is damaged");
         check(0 <= frame.from() && frame.from() < frame.to(), "covers no offsets");

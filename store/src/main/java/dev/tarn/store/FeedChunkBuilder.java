@@ -1,8 +1,9 @@
 package dev.tarn.store;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import com.google.protobuf.ByteString;
+
 import com.google.common.base.Preconditions;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 
 /** Builds one {@link FeedChunk} from entries in offset order. */

@@ -20,9 +20,19 @@ record Frame(byte[] bytes) {
 
     /** Fills in the header, for which the array has left room. */
     static Frame stamp(byte[] bytes, int size, long from, long to) {
+        return stamp(bytes, size, payloadCrc(bytes, size), from, to);
+    }
+
+    /** The header alone, for a payload that lies elsewhere. */
+    static Frame headerOf(ArrayRange payload, long from, long to) {
+        int crc = Crc.of(payload.array(), payload.start(), payload.length());
+        return stamp(new byte[HEADER_BYTES], HEADER_BYTES + payload.length(), crc, from, to);
+    }
+
+    private static Frame stamp(byte[] bytes, int size, int payloadCrc, long from, long to) {
         LittleEndian.putInt(bytes, FORMAT_AT, FORMAT);
         LittleEndian.putInt(bytes, SIZE_AT, size);
-        LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc(bytes, size));
+        LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc);
         LittleEndian.putLong(bytes, FROM_AT, from);
         LittleEndian.putLong(bytes, TO_AT, to);
         Crc.stamp(bytes, 0, HEADER_BYTES);
@@ -41,7 +51,9 @@ record Frame(byte[] bytes) {
 
     boolean intact() {
         int size = statedSize(bytes);
-        return size >= 0 && size <= bytes.length && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes, size);
+        return size >= 0
+                && size <= bytes.length
+                && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes, size);
     }
 
     int size() {

@@ -1,6 +1,5 @@
 package dev.tarn.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -21,6 +20,7 @@ final class FrameFile {
 
     private final Path path;
     private final FrameDirectory directory;
+    private FileAppender appender;
     // Written in this order, so that whoever sees an offset sees its bytes.
     private volatile long size;
     private volatile long to;
@@ -33,6 +33,7 @@ final class FrameFile {
     FrameFile(Path path, FrameDirectory directory, long size, long to) {
         this.path = path;
         this.directory = directory;
+        appender = new FileAppender(path, size);
         this.size = size;
         this.to = to;
     }
@@ -43,7 +44,7 @@ final class FrameFile {
         if (found == 0) {
             return;
         }
-        try (FrameReader reader = new FrameReader(path, 0, found)) {
+        try (FrameReader reader = new FrameReader(path, 0, found, _ -> {})) {
             for (Frame frame = reader.nextIfIntact();
                     frame != null && frame.from() == to;
                     frame = reader.nextIfIntact()) {
@@ -51,6 +52,7 @@ final class FrameFile {
                 admit(frame);
             }
         }
+        appender = new FileAppender(path, size);
         if (size < found) {
             LOG.warn("{} is torn or damaged at byte {} of {}; resuming from offset {}", path, size, found, to);
             try (FileChannel channel = FileChannel.open(path, WRITE)) {
@@ -61,23 +63,25 @@ final class FrameFile {
         }
     }
 
-    /** Appends all of the frames or none, without syncing. */
-    void append(List<Frame> frames) {
-        try (FileChannel channel = size == 0 ? FileChannel.open(path, WRITE, CREATE) : FileChannel.open(path, WRITE)) {
-            if (channel.size() < size) {
-                throw Failures.damaged(path);
-            }
-            writeOrUndo(channel.position(size), frames);
-        } catch (IOException e) {
-            throw Failures.io("write", path, e);
-        }
-        frames.forEach(this::admit);
+    /** Appends all of the frame or nothing, without syncing. */
+    void append(Frame frame) {
+        append(List.of(frame), List.of(ByteBuffer.wrap(frame.bytes(), 0, frame.size())));
+    }
+
+    /** The same for frames whose bytes come in parts. */
+    void append(List<Frame> headers, List<ByteBuffer> parts) {
+        appender.append(parts);
+        headers.forEach(this::admit);
+    }
+
+    FileAppender appender() {
+        return appender;
     }
 
     /** Starts at the frame that covers the offset, or a little before it. */
     FrameReader readNear(long offset) {
         long start = directory.floor(offset);
-        return new FrameReader(path, start, size);
+        return new FrameReader(path, start, size, appender::writeUpTo);
     }
 
     /** This file, once it has been renamed. */
@@ -99,17 +103,6 @@ final class FrameFile {
 
     long to() {
         return to;
-    }
-
-    private void writeOrUndo(FileChannel channel, List<Frame> frames) throws IOException {
-        try {
-            for (Frame frame : frames) {
-                Disk.write(channel, ByteBuffer.wrap(frame.bytes(), 0, frame.size()));
-            }
-        } catch (IOException e) {
-            channel.truncate(size);
-            throw e;
-        }
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.

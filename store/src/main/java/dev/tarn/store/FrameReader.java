@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,14 @@ final class FrameReader implements AutoCloseable {
 
     private final Path path;
     private final long end;
+    private final LongConsumer beforeReading;
     private final InputStream in;
     private byte[] bytes = new byte[Frame.HEADER_BYTES];
     private long position;
 
-    FrameReader(Path path, long start, long end) {
+    /** @param beforeReading is told up to which position the file is about to be read */
+    FrameReader(Path path, long start, long end, LongConsumer beforeReading) {
+        this.beforeReading = beforeReading;
         this.path = path;
         this.position = start;
         this.end = end;
@@ -52,9 +56,15 @@ final class FrameReader implements AutoCloseable {
         return frame;
     }
 
+    /** Leaves the last frame's array to the caller. */
+    void giveAwayArray() {
+        bytes = new byte[Frame.HEADER_BYTES];
+    }
+
     @Nullable
     Frame nextIfIntact() {
         try {
+            beforeReading.accept(position + Frame.HEADER_BYTES);
             int size = in.readNBytes(bytes, 0, Frame.HEADER_BYTES) < Frame.HEADER_BYTES ? -1 : Frame.statedSize(bytes);
             if (size < 0 || size > end - position) {
                 return null;
@@ -62,6 +72,7 @@ final class FrameReader implements AutoCloseable {
             if (size > bytes.length) {
                 bytes = Arrays.copyOf(bytes, Math.max(size, bytes.length * 2));
             }
+            beforeReading.accept(position + size);
             Frame frame = new Frame(bytes);
             int read = in.readNBytes(bytes, Frame.HEADER_BYTES, frame.payloadBytes());
             if (read < frame.payloadBytes() || !frame.intact()) {

@@ -37,11 +37,12 @@ record SealedBase(
         blocks.directory().encode(header);
         try (FileChannel channel = FileChannel.open(path, WRITE, CREATE, TRUNCATE_EXISTING)) {
             Disk.write(
-                    channel, ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()));
-            channel.position(slotsStart(size));
+                    channel,
+                    ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()),
+                    0);
             for (long at = 0; at < slots.byteSize(); at += SLICE_BYTES) {
                 long length = Math.min(SLICE_BYTES, slots.byteSize() - at);
-                Disk.write(channel, slots.asSlice(at, length).asByteBuffer());
+                Disk.write(channel, slots.asSlice(at, length).asByteBuffer(), slotsStart(size) + at);
             }
         } catch (IOException e) {
             throw Failures.io("write", path, e);
@@ -52,7 +53,7 @@ record SealedBase(
     static SealedBase open(Path blocksPath, Path indexPath) {
         long indexBytes = Disk.size(indexPath);
         Frame frame;
-        try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes)) {
+        try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes, _ -> {})) {
             frame = reader.next();
         }
         ByteBuffer header = payload(frame.bytes()).limit(frame.size());

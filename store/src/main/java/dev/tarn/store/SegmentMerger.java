@@ -77,7 +77,7 @@ final class SegmentMerger {
 
     private void flush() {
         StreamState marks = new StreamState(end.position(), end.epoch(), end.clock(), trim, completeAt);
-        target.append(List.of(chunk.finish(end.then(marks)).frame()));
+        target.append(chunk.finish(end.then(marks)).frame());
         chunk.restart(end.position());
     }
 }

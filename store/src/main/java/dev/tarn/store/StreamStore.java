@@ -1,11 +1,11 @@
 package dev.tarn.store;
 
-import dev.tarn.protocol.runtime.Pause;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Pause;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -255,7 +255,7 @@ public final class StreamStore implements AutoCloseable {
         if (segment != null
                 && segment.file.size() + size
                         <= Math.min(limit, segment.mapping().memory().byteSize())) {
-            segment.file.append(List.of(chunk.frame()));
+            segment.file.append(chunk.frame());
         } else {
             segment = startSegment(chunk, Math.max(limit, size));
         }
@@ -266,7 +266,7 @@ public final class StreamStore implements AutoCloseable {
     private Segment startSegment(FeedChunk chunk, long capacity) {
         Segment segment = table.register(chunk.from(), new FrameFile(files.newSegment(chunk.from()), chunk.from()));
         try {
-            segment.file.append(List.of(chunk.frame()));
+            segment.file.append(chunk.frame());
             segment.map(capacity);
         } catch (TarnException e) {
             abandon(segment);

@@ -3,6 +3,7 @@ package dev.tarn.store;
 import static dev.tarn.store.Fixtures.ABSENT;
 import static dev.tarn.store.Fixtures.ATTEMPT;
 import static dev.tarn.store.Fixtures.CLOSED;
+import static dev.tarn.store.Fixtures.CORRUPT;
 import static dev.tarn.store.Fixtures.answer;
 import static dev.tarn.store.Fixtures.append;
 import static dev.tarn.store.Fixtures.applyPut;
@@ -112,8 +113,48 @@ class BaseTest {
         Base base = Base.open(dir.resolve("base"));
         append(base, block(ATTEMPT, 0, 5));
         flip(dir.resolve("base/blocks"), 70);
-        assertFails(ErrorCode.CORRUPT, () -> base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0));
+        base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0);
+        assertThat(read(stream, base, 0, 2)).containsExactly(CORRUPT, "base-1");
+        assertFails(ErrorCode.CORRUPT, () -> scrub(base));
         assertFails(ErrorCode.CORRUPT, () -> base.read(0, 1));
+    }
+
+    @Test
+    void aReopenedBaseReadsItsBlocksToSealAndBlamesTheDiskForDamage() throws IOException {
+        try (Base first = Base.open(dir.resolve("base"))) {
+            append(first, block(ATTEMPT, 0, 5));
+        }
+        Base base = Base.open(dir.resolve("base"));
+        flip(dir.resolve("base/blocks"), 70);
+        assertFails(ErrorCode.CORRUPT, () -> base.seal(manifest(1, block(ATTEMPT, 0, 5)), 0));
+    }
+
+    @Test
+    void blocksThatWaitForAWholePageCanBeCopiedAndSealed() {
+        int perBlock = 10_000;
+        byte[][] blocks = IntStream.range(0, 30)
+                .mapToObj(i -> block(ATTEMPT, i * perBlock, (i + 1) * perBlock))
+                .toArray(byte[][]::new);
+        Base source = Base.open(dir.resolve("source"));
+        Base copy = Base.open(dir.resolve("copy"));
+        for (int i = 0; i < blocks.length; i++) {
+            append(source, blocks[i]);
+            if (i % 10 == 9) {
+                System.gc(); // The source forgets its recent blocks.
+                copy.close();
+                copy = Base.open(dir.resolve("copy"));
+            }
+            while (copy.position() < source.position()) {
+                copy.append(copy.position(), source.read(copy.position(), 1));
+            }
+        }
+        for (Base base : List.of(source, copy)) {
+            base.seal(manifest(blocks.length, blocks), 0);
+            scrub(base);
+            assertThat(read(stream, base, 0, 300_001)).isEqualTo(baseAnswers(300_000, 300_001));
+            base.close();
+        }
+        assertThat(dir.resolve("copy/blocks")).hasSameBinaryContentAs(dir.resolve("source/blocks"));
     }
 
     @Test

@@ -131,7 +131,8 @@ class DamageTest {
         byte[] chunk = new FeedChunkBuilder(3)
                 .add(put(0, 4, "value"))
                 .finish(6, 1, LogClock.at(1))
-                .encoded().toByteArray();
+                .encoded()
+                .toByteArray();
         for (int at = 0; at < chunk.length; at++) {
             byte[] flipped = chunk.clone();
             flipped[at] ^= 4;
@@ -141,7 +142,8 @@ class DamageTest {
         }
         assertFails(
                 ErrorCode.CORRUPT,
-                () -> FeedChunk.parse(copyFrom(Frame.stamp(chunk, chunk.length, 5, 6).bytes())));
+                () -> FeedChunk.parse(
+                        copyFrom(Frame.stamp(chunk, chunk.length, 5, 6).bytes())));
     }
 
     private StreamStore filledStream() {

@@ -11,7 +11,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.protocol.ErrorCode;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +49,19 @@ class FullDiskTest {
         }
     }
 
+    private static void failWhileGathering(Path file) {
+        FileAppender appender = new FileAppender(file, 0);
+        appender.gather();
+        appender.append(List.of(UTF_8.encode("before, ")));
+        assertFails(
+                ErrorCode.UNAVAILABLE, () -> appender.append(List.of(ByteBuffer.allocate(FileAppender.PAGE_BYTES))));
+        appender.append(List.of(UTF_8.encode("after")));
+        appender.writeUpTo(Long.MAX_VALUE);
+        assertThat(file).hasContent("before, after");
+    }
+
     public static void main(String[] args) {
+        failWhileGathering(Path.of(args[0], "gathered"));
         Base base = Base.open(Path.of(args[0], "base"));
         assertFails(ErrorCode.UNAVAILABLE, () -> append(base, block(ATTEMPT, 0, 10), block(ATTEMPT, 10, 10_000)));
         assertThat(base.position()).isZero();

@@ -72,7 +72,8 @@ class StreamStoreTest {
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, large);
             applyPut(store, 1, "small");
-            assertThat(FeedChunk.parse(store.readFeed(0, 1).encoded()).entries()).hasSize(1);
+            assertThat(FeedChunk.parse(store.readFeed(0, 1).encoded()).entries())
+                    .hasSize(1);
         }
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             assertThat(read(store, null, 0, 2)).isEqualTo(List.of(large, "small"));

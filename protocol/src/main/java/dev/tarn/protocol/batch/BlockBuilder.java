@@ -27,7 +27,7 @@ public final class BlockBuilder {
     public void add(byte[] key, byte[] value) {
         int entrySize = EntryLayout.BASE.sizeOf(key.length, value.length);
         if (size + entrySize > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + entrySize, bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, Math.max(size + entrySize, Math.min(bytes.length * 2, TARGET_BYTES)));
         }
         EntryLayout.BASE.write(bytes, size, key, value);
         checksum += BlockTotals.term(bytes, size, entrySize);
@@ -44,7 +44,7 @@ public final class BlockBuilder {
         return size;
     }
 
-    /** Returns the block and starts the next, holding no memory meanwhile. */
+    /** Returns the block and starts the next. */
     public byte[] finish() {
         byte[] block = Arrays.copyOf(bytes, size);
         LittleEndian.putInt(block, Block.FORMAT_AT, Block.FORMAT);
@@ -52,8 +52,10 @@ public final class BlockBuilder {
         LittleEndian.putLong(block, Block.CHECKSUM_AT, checksum);
         LittleEndian.putInt(block, Block.COUNT_AT, count);
         Crc.stamp(block, 0, Block.HEADER_BYTES);
-        finished = finished.plus(Block.statedTotals(block, 0));
-        bytes = new byte[Block.HEADER_BYTES];
+        finished = finished.plus(Block.statedTotals(block, 0, size));
+        if (bytes.length > TARGET_BYTES) {
+            bytes = new byte[Block.HEADER_BYTES];
+        }
         size = Block.HEADER_BYTES;
         count = 0;
         checksum = 0;

@@ -4,7 +4,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Breaks up long work on a lone core, which Linux would leave to one thread for milliseconds while reads wait. */
 public final class Pause {
-    private static final boolean LONE_CORE = Runtime.getRuntime().availableProcessors() == 1 && !Boolean.getBoolean("nopause");
+    private static final boolean LONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
 
     private Pause() {}
 

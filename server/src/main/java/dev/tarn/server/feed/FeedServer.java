@@ -1,6 +1,5 @@
 package dev.tarn.server.feed;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Digest;

@@ -33,6 +33,7 @@ final class HostedBase {
 
     private @Nullable BasePuller puller;
     private @Nullable PushFailure failure;
+    private boolean syncing;
     private boolean sealing;
     private boolean whole;
 
@@ -72,7 +73,22 @@ final class HostedBase {
         sealIfComplete();
     }
 
+    private void syncIfDue() {
+        Base base = store;
+        if (!syncing && !sealing && base != null && base.needsSync()) {
+            syncing = true;
+            activity.when(
+                    replica.use(activity, slowWork, () -> {
+                        base.sync();
+                        return true;
+                    }),
+                    done -> syncing = false,
+                    cause -> syncing = false);
+        }
+    }
+
     void sealIfComplete() {
+        syncIfDue();
         Base base = store;
         int partition = replica.id().partition();
         Manifest manifest = push.getManifest();

@@ -1,11 +1,11 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;

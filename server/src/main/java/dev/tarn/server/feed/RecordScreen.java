@@ -1,11 +1,9 @@
 package dev.tarn.server.feed;
 
-import java.io.IOException;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
@@ -15,6 +13,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.ValueCodec;
+import java.io.IOException;
 import java.util.Optional;
 
 /**

@@ -1,8 +1,8 @@
 package dev.tarn.server.feed;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
@@ -178,7 +178,8 @@ final class StreamWriter {
                 composed = Composed.of(inChunk != null ? chunk.entryAt(inChunk) : store.get(key))
                         .update(logged.offset(), record.getSet(), clock);
             } else {
-                composed = Composed.of(new StreamEntry(key, logged.offset(), Kind.PUT, record.getPut().toByteArray()));
+                composed = Composed.of(new StreamEntry(
+                        key, logged.offset(), Kind.PUT, record.getPut().toByteArray()));
             }
             if (ttlMs > 0) {
                 composed = composed.expiringAt(LongMath.saturatedAdd(logged.appendTimeMs(), ttlMs));

@@ -1,0 +1,58 @@
+package dev.tarn.store;
+
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Block;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a loading base remembers of its blocks, so as not to read them back: the keys for its seal, and the last few
+ * blocks for its followers. The collector may take either, and the file has it all. One thread adds; any asks for a
+ * recent block.
+ */
+final class Arrivals {
+    private static final int RECENT_BLOCKS = 256;
+
+    private final AtomicReferenceArray<@Nullable WeakReference<OffsetBlock>> recent =
+            new AtomicReferenceArray<>(RECENT_BLOCKS);
+    private final SoftReference<List<BlockKeys>> keys = new SoftReference<>(new ArrayList<>());
+    private boolean noting;
+
+    /** @param fromTheStart false for a base that already has blocks */
+    Arrivals(boolean fromTheStart) {
+        noting = fromTheStart;
+    }
+
+    /** Takes a block that lies at a position in the file, and whose bytes are in the range. */
+    void add(OffsetBlock arrived, ArrayRange range, long position) {
+        recent.set((int) (arrived.getOffset() % RECENT_BLOCKS), new WeakReference<>(arrived));
+        List<BlockKeys> noted = keys.get();
+        if (noting && noted != null) {
+            try {
+                Block block = Block.parse(range.array(), range.start(), range.end());
+                noted.add(new BlockKeys(block, arrived.getOffset(), position));
+            } catch (TarnException _) {
+                // Only the manifest tells whether this block matters. If so, the seal will read it and complain.
+                noting = false;
+            }
+        }
+    }
+
+    /** Those of the base's first blocks, or of all. */
+    List<BlockKeys> keys() {
+        List<BlockKeys> noted = keys.get();
+        return noted == null ? List.of() : noted;
+    }
+
+    @Nullable
+    OffsetBlock recent(long offset) {
+        WeakReference<OffsetBlock> held = recent.get((int) (offset % RECENT_BLOCKS));
+        OffsetBlock block = held == null ? null : held.get();
+        return block != null && block.getOffset() == offset ? block : null;
+    }
+}

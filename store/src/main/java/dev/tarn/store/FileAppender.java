@@ -1,0 +1,132 @@
+package dev.tarn.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends to a file, which it opens for each write. While it {@linkplain #gather gathers}, bytes wait in memory until
+ * they fill a huge page. Linux then caches the file in huge pages, which are cheaper to write, sync, map and read.
+ * Thread-safe.
+ */
+final class FileAppender {
+    static final int PAGE_BYTES = 2 << 20;
+
+    private static final Semaphore PAGES =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16 / PAGE_BYTES, 1, 64));
+    private static final Queue<ByteBuffer> SPARE_PAGES = new ConcurrentLinkedQueue<>();
+
+    private final Path path;
+    private volatile long written;
+    /** Holds the bytes that follow those written. */
+    private @Nullable ByteBuffer page;
+
+    FileAppender(Path path, long size) {
+        this.path = path;
+        written = size;
+    }
+
+    /** Does nothing while other files hold all the memory that the process has for this. */
+    synchronized void gather() {
+        if (page == null && PAGES.tryAcquire()) {
+            ByteBuffer spare = SPARE_PAGES.poll();
+            page = spare != null ? spare.clear() : ByteBuffer.allocateDirect(PAGE_BYTES);
+        }
+    }
+
+    /** Loses what is waiting, unless that has been {@linkplain #writeUpTo written}. */
+    synchronized void stopGathering() {
+        if (page != null) {
+            SPARE_PAGES.add(page);
+            PAGES.release();
+            page = null;
+        }
+    }
+
+    /** Appends all of the parts or none, without syncing. */
+    synchronized void append(List<ByteBuffer> parts) {
+        change(channel -> {
+            for (ByteBuffer part : parts) {
+                if (page == null) {
+                    write(channel, part);
+                } else {
+                    fill(page, part, channel);
+                }
+            }
+        });
+    }
+
+    /** Makes sure that the file holds the bytes below a position. */
+    void writeUpTo(long position) {
+        if (position > written) {
+            synchronized (this) {
+                ByteBuffer waiting = page;
+                if (waiting != null) {
+                    change(channel -> empty(waiting, channel));
+                }
+            }
+        }
+    }
+
+    private void fill(ByteBuffer target, ByteBuffer part, FileChannel channel) throws IOException {
+        while (part.hasRemaining()) {
+            int room = PAGE_BYTES - (int) (written % PAGE_BYTES) - target.position();
+            int length = Math.min(room, part.remaining());
+            target.put(part.slice(part.position(), length));
+            part.position(part.position() + length);
+            if (length == room) {
+                empty(target, channel);
+            }
+        }
+    }
+
+    private void empty(ByteBuffer waiting, FileChannel channel) throws IOException {
+        write(channel, waiting.slice(0, waiting.position()));
+        waiting.clear();
+    }
+
+    private void write(FileChannel channel, ByteBuffer bytes) throws IOException {
+        written = Disk.write(channel, bytes, written);
+    }
+
+    private void change(Change change) {
+        long size = written + (page == null ? 0 : page.position());
+        try (FileChannel channel =
+                written == 0 ? FileChannel.open(path, WRITE, CREATE) : FileChannel.open(path, WRITE)) {
+            if (channel.size() < written) {
+                throw Failures.damaged(path);
+            }
+            try {
+                change.make(channel);
+            } catch (IOException e) {
+                undo(size, channel);
+                throw e;
+            }
+        } catch (IOException e) {
+            throw Failures.io("write", path, e);
+        }
+    }
+
+    /** The bytes that were waiting are either still at the page's start, or all in the file. */
+    private void undo(long size, FileChannel channel) throws IOException {
+        written = Math.min(written, size);
+        if (page != null) {
+            page.position((int) (size - written));
+        }
+        channel.truncate(written);
+    }
+
+    @FunctionalInterface
+    private interface Change {
+        void make(FileChannel channel) throws IOException;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.tarn.store;
+
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.OffsetBlock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A feed's blocks as the frames of a base's file, without a copy. A block lies at its frame's last offset. A frame
+ * without a payload covers a gap in the log.
+ */
+final class FramedBlocks {
+    private static final ArrayRange GAP = new ArrayRange(new byte[0], 0, 0);
+
+    final List<Frame> headers = new ArrayList<>();
+    final List<ByteBuffer> parts = new ArrayList<>();
+    private final List<ArrayRange> payloads = new ArrayList<>();
+    private final BaseFeed feed;
+
+    FramedBlocks(long from, BaseFeed feed) {
+        this.feed = feed;
+        long next = from;
+        for (OffsetBlock block : feed.getBlocksList()) {
+            if (block.getOffset() < next || block.getOffset() >= feed.getTo()) {
+                throw Failures.corrupt("The block at offset " + block.getOffset() + " is out of order");
+            }
+            add(ArrayRange.of(block.getBlock()), next, block.getOffset() + 1);
+            next = block.getOffset() + 1;
+        }
+        if (next < feed.getTo()) {
+            add(GAP, next, feed.getTo());
+        }
+    }
+
+    /** Once the frames have been appended at a position. */
+    void addTo(Arrivals arrivals, long position) {
+        long next = position;
+        for (int i = 0; i < feed.getBlocksCount(); i++) {
+            if (payloads.get(i).length() > 0) {
+                arrivals.add(feed.getBlocks(i), payloads.get(i), next + Frame.HEADER_BYTES);
+            }
+            next += headers.get(i).size();
+        }
+    }
+
+    private void add(ArrayRange payload, long from, long to) {
+        Frame header = Frame.headerOf(payload, from, to);
+        headers.add(header);
+        payloads.add(payload);
+        parts.add(ByteBuffer.wrap(header.bytes()));
+        parts.add(payload.buffer());
+    }
+}
