@@ -50,7 +50,7 @@ public final class EchoServer {
             throw new TarnException(ErrorCode.TOO_LARGE, "The echo would be too large");
         }
         ByteBuf out = exchange.allocate((int) replyBytes);
-        ReplyCodec.writeHeader(out, 0, 0, keys);
+        ReplyCodec.writeHeader(out, 0, 0, keys, 0);
         for (int i = 0; i < keys; i++) {
             ReplyCodec.writeAnswerHead(out, Outcome.FOUND, 0, valueBytes);
             out.writeZero(valueBytes);

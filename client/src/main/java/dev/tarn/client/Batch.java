@@ -47,7 +47,7 @@ final class Batch {
 
     GetRequest requestFor(Part part, long version) {
         if (part.size == keys.length) {
-            return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view);
+            return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view, true);
         }
         byte[][] partKeys = new byte[part.size][];
         long[] partPositions = new long[part.size];
@@ -55,6 +55,6 @@ final class Batch {
             partKeys[i] = keys[part.keys[i]];
             partPositions[i] = minPositions[part.keys[i]];
         }
-        return new GetRequest(datasetId, version, partKeys, partPositions, part.waitMs, view);
+        return new GetRequest(datasetId, version, partKeys, partPositions, part.waitMs, view, true);
     }
 }

@@ -169,7 +169,7 @@ final class RunningGet implements Admission.Applicant {
             dismissFollowers();
         }
         for (PartCall call : started) {
-            send(call, read.version, nowMs);
+            call.send(batch.requestFor(call.part, read.version), nowMs);
         }
         return started.size();
     }
@@ -177,7 +177,7 @@ final class RunningGet implements Admission.Applicant {
     private List<PartCall> newCalls(List<Part> parts) {
         List<PartCall> started = new ArrayList<>(parts.size());
         for (Part part : parts) {
-            started.add(new PartCall(this, get.read(), part, reader.loop, request.deadlineMs()));
+            started.add(new PartCall(this, get.read(), part, reader, request.deadlineMs()));
         }
         calls.addAll(started);
         return started;
@@ -232,14 +232,6 @@ final class RunningGet implements Admission.Applicant {
             timerAtMs = wakeAtMs;
             timer = reader.loop.schedule(Math.max(1, wakeAtMs - nowMs), this::onTimer);
         }
-    }
-
-    private void send(PartCall call, long version, long nowMs) {
-        Peer peer = call.part.peer();
-        peer.inFlight.incrementAndGet();
-        var unused = reader.transport
-                .get(peer.address, batch.requestFor(call.part, version), request.deadlineMs() - nowMs)
-                .whenComplete(call);
     }
 
     void onReply(VersionRead read, Part part, GetReply reply, long nowMs) {

@@ -29,6 +29,9 @@ final class FakeNode {
     @Nullable
     ErrorCode failure;
 
+    /** Its entries fail the client's check. It stops serving once it has checked them itself. */
+    boolean damaged;
+
     boolean serving = true;
     long knownVersion = 1;
     long oldestVersion = 0;
@@ -77,6 +80,10 @@ final class FakeNode {
         if (request.datasetId() == 0) {
             throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
         }
+        if (damaged && request.asStored()) {
+            throw new TarnException(ErrorCode.CORRUPT, "An entry is damaged");
+        }
+        serving &= !damaged;
         int count = request.keys().length;
         boolean ahead = request.version() > knownVersion
                 || Arrays.stream(request.minPositions()).allMatch(needed -> needed > position);

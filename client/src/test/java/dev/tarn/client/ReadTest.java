@@ -66,6 +66,14 @@ class ReadTest {
     }
 
     @Test
+    void aDamagedEntryIsReadElsewhereAndItsServerLearnsOfIt() {
+        set("east-1", node -> node.damaged = true);
+        latencies(20);
+        assertThat(cluster.nodes("east-1")).singleElement().matches(node -> !node.serving);
+        assertThat(cluster.gets("east")).isEqualTo(cluster.gets(""));
+    }
+
+    @Test
     void tellsAbsentFromEmpty() {
         set("", node -> node.values = (key, version) -> key.equals("k0") ? null : new byte[0]);
         assertThat(cluster.await(start()).values().subList(0, 2)).containsExactly(null, new byte[0]);

@@ -148,9 +148,18 @@ final class TestServer implements Transport {
     }
 
     CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs, @Nullable View view) {
-        ByteBuf request = Unpooled.buffer();
         byte[][] keys = {key.getBytes(UTF_8)};
-        RequestCodec.write(new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view), request);
+        GetRequest get = new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view, true);
+        // As a client does.
+        return serve(get)
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT
+                        ? serve(get.checkedByServer())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<GetReply> serve(GetRequest get) {
+        ByteBuf request = Unpooled.buffer();
+        RequestCodec.write(get, request);
         CompletableFuture<GetReply> reply = new CompletableFuture<>();
         process().reads().serve(request, new GetService.Exchange() {
             @Override
@@ -160,7 +169,11 @@ final class TestServer implements Transport {
 
             @Override
             public void reply(ByteBuf allocated) {
-                reply.complete(ReplyCodec.read(allocated));
+                try {
+                    reply.complete(ReplyCodec.read(allocated, get.keys()));
+                } catch (TarnException damaged) {
+                    fail(damaged);
+                }
                 allocated.release();
             }
 

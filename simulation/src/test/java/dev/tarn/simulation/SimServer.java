@@ -108,7 +108,11 @@ final class SimServer extends SimNode {
 
             @Override
             public void reply(ByteBuf allocated) {
-                reply.complete(ReplyCodec.read(allocated));
+                try {
+                    reply.complete(ReplyCodec.read(allocated, request.keys()));
+                } catch (TarnException damaged) {
+                    fail(damaged);
+                }
             }
 
             @Override

@@ -89,7 +89,7 @@ public final class ExcerptReader {
         int keyStart = (inStream ? StreamLayout.ENTRY : EntryLayout.BASE).headerBytes();
         valueStart = keyStart + EntryLayout.keyLength(buffer, 0);
         streamOffset = inStream ? StreamLayout.offset(buffer, 0) : -1;
-        return (!inStream || streamOffset >= probe.cut)
+        return (!inStream || streamOffset >= probe.cut())
                 && Arrays.equals(
                         buffer,
                         keyStart,

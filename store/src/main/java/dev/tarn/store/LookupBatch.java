@@ -38,6 +38,11 @@ public final class LookupBatch {
     private final Prefetcher prefetcher = new Prefetcher();
     private Probe[] probes = {};
     private int count;
+    // The numbers of the keys to search for in each store.
+    private int[] forStream = {};
+    private int[] forBase = {};
+    private int streamKeys;
+    private int baseKeys;
     private byte[] buffer = {};
     private int valueStart;
     private int valueLength;
@@ -61,19 +66,29 @@ public final class LookupBatch {
      * Adds a key, whose bytes must not change until it has been read.
      *
      * @param hash its {@code KeyHash}
-     * @param base null for a version without one
      * @return its number in the batch
      */
+    public int add(byte[] keyBytes, int start, int length, long hash, Source source) {
+        if (count == probes.length) {
+            grow();
+        }
+        probes[count].set(keyBytes, start, length, hash, source);
+        return count++;
+    }
+
+    /** The same, for a key that has a source to itself. */
     public int add(
             byte[] keyBytes, int start, int length, long hash, StreamStore stream, @Nullable Base base, long cut) {
-        if (count == probes.length) {
-            probes = Arrays.copyOf(probes, Math.max(1, count * 2));
-            for (int i = count; i < probes.length; i++) {
-                probes[i] = new Probe();
-            }
+        return add(keyBytes, start, length, hash, new Source(stream, base, cut));
+    }
+
+    private void grow() {
+        probes = Arrays.copyOf(probes, Math.max(1, count * 2));
+        for (int i = count; i < probes.length; i++) {
+            probes[i] = new Probe();
         }
-        probes[count].set(keyBytes, start, length, hash, stream, base, cut);
-        return count++;
+        forStream = new int[probes.length];
+        forBase = new int[probes.length];
     }
 
     public void run() {
@@ -83,22 +98,56 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
-        if (count > 1 && prefetcher.begin()) {
-            long sum = 0;
+        sortByFilter();
+        try {
+            searchStream();
+            searchBase();
+            Mapping.raisePendingFault();
+        } catch (IllegalStateException | InternalError _) {
+            // One by one, to find out which keys it concerns.
+            for (int i = 0; i < count; i++) {
+                start(probes[i]);
+            }
+        }
+    }
+
+    /** Without a branch. The later loops then each treat all their keys alike, which the processor can foresee. */
+    private void sortByFilter() {
+        int inStream = 0;
+        for (int i = 0; i < count; i++) {
+            forStream[inStream] = i;
+            forBase[i - inStream] = i;
+            inStream += probes[i].streamHint();
+        }
+        streamKeys = inStream;
+        baseKeys = count - inStream;
+    }
+
+    private void searchStream() {
+        long sum = 0;
+        for (int i = 0; i < streamKeys; i++) {
+            sum += probes[forStream[i]].touchStreamSlot();
+        }
+        touched = sum;
+        for (int i = 0; i < streamKeys; i++) {
+            if (!probes[forStream[i]].startInStream()) {
+                forBase[baseKeys++] = forStream[i];
+            }
+        }
+    }
+
+    private void searchBase() {
+        if (baseKeys > 1 && prefetcher.begin()) {
             try {
-                for (int i = 0; i < count; i++) {
-                    sum += probes[i].touchStreamIndex();
-                }
-                for (int i = 0; i < count; i++) {
-                    probes[i].prefetchBaseSlot(prefetcher);
+                for (int i = 0; i < baseKeys; i++) {
+                    probes[forBase[i]].prefetchBaseSlot(prefetcher);
                 }
             } finally {
                 prefetcher.finish();
             }
-            touched = sum;
         }
-        for (int i = 0; i < count; i++) {
-            start(probes[i]);
+        for (int i = 0; i < baseKeys; i++) {
+            probes[forBase[i]].startInBase();
         }
     }
 
@@ -106,11 +155,12 @@ public final class LookupBatch {
     public void touch() {
         if (count > 1 && prefetcher.begin()) {
             try {
+                // Each entry's ends come first. Their page walks overlap, where its other lines would queue behind one.
                 for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
-                    Probe probe = probes[i];
-                    if (probe.atEntry()) {
-                        prefetcher.add(probe.mapping(), probe.position, Math.min(probe.size, TOUCH_BYTES));
-                    }
+                    probes[i].prefetchEntryEnds(prefetcher);
+                }
+                for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
+                    probes[i].prefetchEntryMiddle(prefetcher);
                 }
             } finally {
                 prefetcher.finish();
@@ -120,7 +170,16 @@ public final class LookupBatch {
 
     /** About how many bytes reading a located key will touch; 0 if the indexes have settled it. */
     public int locatedBytes(int key) {
-        return probes[key].atEntry() ? probes[key].size : 0;
+        return probes[key].size;
+    }
+
+    /** The sum for all keys. */
+    public long locatedBytes() {
+        long bytes = 0;
+        for (int i = 0; i < count; i++) {
+            bytes += probes[i].size;
+        }
+        return bytes;
     }
 
     /** Whether a located key can be read without the disk. Costs a system call. */
@@ -195,6 +254,30 @@ public final class LookupBatch {
         return streamOffset;
     }
 
+    /** A new batch that has located just this key, in a base and not in the stream. */
+    public LookupBatch inBaseAlone(int key, @Nullable Base base) {
+        Probe probe = probes[key];
+        LookupBatch alone = new LookupBatch();
+        // No stream entry reaches this cut.
+        alone.add(
+                probe.keyBytes(), probe.keyStart, probe.keyLength, probe.hash(), probe.stream(), base, Long.MAX_VALUE);
+        alone.locate();
+        return alone;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** How many keys the stream's filter let through. Only those can be at a stream entry. */
+    int streamKeys() {
+        return streamKeys;
+    }
+
+    int streamKey(int index) {
+        return forStream[index];
+    }
+
     Probe probe(int key) {
         return probes[key];
     }
@@ -204,9 +287,9 @@ public final class LookupBatch {
             probe.start();
             Mapping.raisePendingFault();
         } catch (IllegalStateException _) {
-            probe.stop = Stop.CLOSED;
+            probe.end(Stop.CLOSED);
         } catch (InternalError _) {
-            probe.stop = Stop.CORRUPT;
+            probe.end(Stop.CORRUPT);
         }
     }
 
@@ -215,7 +298,7 @@ public final class LookupBatch {
         if (probe.stop == Stop.STREAM_ENTRY) {
             start(probe);
         } else {
-            probe.stop = Stop.CLOSED;
+            probe.end(Stop.CLOSED);
         }
     }
 
@@ -233,7 +316,7 @@ public final class LookupBatch {
             return Result.CORRUPT;
         }
         long offset = StreamLayout.offset(buffer, 0);
-        if (offset < probe.cut || !accept(probe, StreamLayout.ENTRY)) {
+        if (offset < probe.cut() || !accept(probe, StreamLayout.ENTRY)) {
             return null;
         }
         streamOffset = offset;
@@ -245,9 +328,6 @@ public final class LookupBatch {
     }
 
     private boolean fetch(Probe probe, EntryLayout layout) {
-        if (probe.size < layout.headerBytes()) {
-            return false;
-        }
         copy(probe, probe.size);
         int size = layout.statedSize(buffer, 0, probe.fileBytes - probe.position);
         if (size > probe.size) {

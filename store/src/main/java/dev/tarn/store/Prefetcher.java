@@ -47,19 +47,37 @@ final class Prefetcher {
     }
 
     void add(Mapping mapping, long position, int length) {
+        addEnds(mapping, position, length);
+        addMiddle(mapping, position, length);
+    }
+
+    /** The lines of a range that {@link #addEnds} may miss. */
+    void addMiddle(Mapping mapping, long position, int length) {
         long first = mapping.addressIfOpen(position, length);
-        if (first == 0) {
-            return;
+        if (first != 0) {
+            int lines = (length - 1) / LINE_BYTES;
+            makeRoom(lines);
+            for (int line = 0; line < lines; line++) {
+                addresses[count + line] = first + (line + 1L) * LINE_BYTES;
+            }
+            count += lines;
         }
-        int lines = (length + LINE_BYTES - 1) / LINE_BYTES;
-        if (count + lines >= addresses.length) {
-            addresses = Arrays.copyOf(addresses, 2 * (count + lines));
+    }
+
+    /** The first and the last line of a range. */
+    void addEnds(Mapping mapping, long position, int length) {
+        long first = mapping.addressIfOpen(position, length);
+        if (first != 0) {
+            makeRoom(2);
+            addresses[count++] = first;
+            addresses[count++] = first + length - 1;
         }
-        for (int line = 0; line < lines; line++) {
-            addresses[count + line] = first + (long) line * LINE_BYTES;
+    }
+
+    private void makeRoom(int more) {
+        if (count + more > addresses.length) {
+            addresses = Arrays.copyOf(addresses, 2 * (count + more));
         }
-        addresses[count + lines] = first + length - 1;
-        count += lines + 1;
     }
 
     /** Waits for the disk if a range is cold. */

@@ -1,5 +1,6 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.batch.EntryLayout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,8 @@ final class Probe {
 
     int keyStart;
     int keyLength;
-    long cut;
     Stop stop = Stop.CLOSED;
-    // The entry at which the walk has stopped. A stream entry's size is only a hint.
+    // The entry at which the walk has stopped. The size is 0 if there is none, and only a hint for a stream entry.
     long position;
     int size;
     /** The bytes of the entry's file that may be read. */
@@ -25,39 +25,24 @@ final class Probe {
 
     private byte @Nullable [] keyBytes;
     private long hash;
-    private @Nullable StreamStore stream;
+    private @Nullable Source source;
     private @Nullable StreamIndex index;
-    private @Nullable SealedBase base;
-    private boolean baseUnsealed;
     private @Nullable Mapping mapping;
     private long slot;
 
-    void set(
-            byte[] keyBytes,
-            int keyStart,
-            int keyLength,
-            long hash,
-            StreamStore stream,
-            @Nullable Base base,
-            long cut) {
+    void set(byte[] keyBytes, int keyStart, int keyLength, long hash, Source source) {
         this.keyBytes = keyBytes;
         this.keyStart = keyStart;
         this.keyLength = keyLength;
         this.hash = hash;
-        this.stream = stream;
-        this.index = stream.table().index();
-        this.base = base == null ? null : base.readable();
-        this.baseUnsealed = base != null && this.base == null;
-        this.cut = cut;
-        this.stop = Stop.CLOSED;
+        this.source = source;
     }
 
     /** Lets go of the stores, so that an idle batch keeps no old index alive. */
     void release() {
         keyBytes = null;
-        stream = null;
+        source = null;
         index = null;
-        base = null;
         mapping = null;
     }
 
@@ -69,97 +54,151 @@ final class Probe {
         return hash;
     }
 
+    StreamStore stream() {
+        return source().stream;
+    }
+
+    long cut() {
+        return source().cut;
+    }
+
+    /** One test of a number, as the processor can't guess in which store the next key is. */
     boolean atEntry() {
-        return stop == Stop.STREAM_ENTRY || stop == Stop.BASE_ENTRY;
+        return size > 0;
     }
 
     Mapping mapping() {
         return Objects.requireNonNull(mapping);
     }
 
-    /** Pulls the key's first stream slot into the cache. */
-    long touchStreamIndex() {
-        return Objects.requireNonNull(index).touch(hash);
+    /** 1 if the stream may have the key, else 0. */
+    int streamHint() {
+        return source().index.filterBit(hash);
     }
 
-    /** Skipped if the stream seems to have the key. */
+    /** Pulls the key's first stream slot into the cache. */
+    long touchStreamSlot() {
+        return source().index.touch(hash);
+    }
+
     void prefetchBaseSlot(Prefetcher prefetcher) {
-        if (base != null && !Objects.requireNonNull(index).mayHold(hash)) {
-            prefetcher.add(base.index(), base.slotPosition(base.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
+        SealedBase base = source().base;
+        if (base != null) {
+            prefetcher.addEnds(base.index(), base.slotPosition(base.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
         }
     }
 
-    /** Starts the walk, on the stream's current index. */
+    void prefetchEntryEnds(Prefetcher prefetcher) {
+        if (atEntry()) {
+            prefetcher.addEnds(mapping(), position, Math.min(size, LookupBatch.TOUCH_BYTES));
+        }
+    }
+
+    void prefetchEntryMiddle(Prefetcher prefetcher) {
+        if (atEntry()) {
+            prefetcher.addMiddle(mapping(), position, Math.min(size, LookupBatch.TOUCH_BYTES));
+        }
+    }
+
+    /** Walks from the start, on the stream's current index. */
     void start() {
-        StreamIndex current = Objects.requireNonNull(stream).table().index();
-        index = current;
-        searchStream(current, current.home(hash));
+        StreamIndex current = source().stream.table().index();
+        if (current.filterBit(hash) == 0 || !searchStream(current, current.home(hash))) {
+            startInBase();
+        }
+    }
+
+    /** The first half of a walk. If false, {@link #startInBase} must follow. */
+    boolean startInStream() {
+        StreamIndex known = source().index;
+        return searchStream(known, known.home(hash));
+    }
+
+    /** The second half, for a key that the stream has been found not to have. */
+    void startInBase() {
+        SealedBase base = source().base;
+        if (!source().isReadable()) {
+            end(Stop.CLOSED);
+        } else if (base == null) {
+            end(Stop.ABSENT);
+        } else {
+            searchBase(base, base.slots().home(hash));
+        }
     }
 
     /** Goes on after an entry that was another key's, or below the cut. */
     void resume() {
         if (stop == Stop.STREAM_ENTRY) {
             StreamIndex index = Objects.requireNonNull(this.index);
-            searchStream(index, index.next((int) slot));
+            if (!searchStream(index, index.next((int) slot))) {
+                startInBase();
+            }
         } else {
-            SealedBase base = Objects.requireNonNull(this.base);
+            SealedBase base = Objects.requireNonNull(source().base);
             searchBase(base, base.slots().next(slot));
         }
     }
 
-    /** Whether the stream store can still answer for the cut. */
-    boolean streamCovers() {
-        return Objects.requireNonNull(stream).covers(cut);
+    /** Ends the walk without an entry. */
+    void end(Stop cause) {
+        stop = cause;
+        size = 0;
     }
 
-    private int findFromCut(StreamIndex index, int from) {
+    private Source source() {
+        return Objects.requireNonNull(source);
+    }
+
+    /** Whether the stream settles where the walk stops. */
+    private boolean searchStream(StreamIndex index, int from) {
         int found = index.find(hash, from);
-        while (found != StreamIndex.NONE && index.offset(found) < cut) {
+        while (found != StreamIndex.NONE && index.offset(found) < cut()) {
             found = index.find(hash, index.next(found));
         }
-        return found;
-    }
-
-    private void searchStream(StreamIndex index, int from) {
-        int found = index.mayHold(hash) ? findFromCut(index, from) : StreamIndex.NONE;
-        // Asked after the search, since a trim during it may have removed the key.
-        if (!streamCovers() || baseUnsealed) {
-            stop = Stop.CLOSED;
-        } else if (found != StreamIndex.NONE) {
-            stopInStream(index, found);
-        } else if (base != null) {
-            searchBase(base, base.slots().home(hash));
-        } else {
-            stop = Stop.ABSENT;
+        if (found == StreamIndex.NONE) {
+            return false;
         }
+        if (source().isReadable()) {
+            stopInStream(index, found);
+        } else {
+            end(Stop.CLOSED);
+        }
+        return true;
     }
 
     private void stopInStream(StreamIndex index, int found) {
         long location = index.location(found);
-        Segment segment = Objects.requireNonNull(stream).table().segment(location);
+        Segment segment = source().stream.table().segment(location);
         if (segment == null) {
             start(); // Compaction has just moved the entry.
             return;
         }
         stop = Stop.STREAM_ENTRY;
+        this.index = index;
         slot = found;
         mapping = segment.mapping();
         fileBytes = segment.file.size();
         position = Segment.position(location);
         size = (int) Math.min(index.size(found), fileBytes - position);
+        if (size < StreamLayout.ENTRY.headerBytes()) {
+            end(Stop.CORRUPT);
+        }
     }
 
     private void searchBase(SealedBase base, long from) {
         slot = base.slots().find(hash, from);
         if (slot < 0) {
-            stop = slot == BaseSlots.NONE ? Stop.ABSENT : Stop.CORRUPT;
+            end(slot == BaseSlots.NONE ? Stop.ABSENT : Stop.CORRUPT);
             return;
         }
         long place = base.slots().place(slot);
+        stop = Stop.BASE_ENTRY;
         mapping = base.data();
         fileBytes = base.data().memory().byteSize();
         position = BaseSlots.position(place);
         size = BaseSlots.size(place);
-        stop = position + size <= fileBytes ? Stop.BASE_ENTRY : Stop.CORRUPT;
+        if (size < EntryLayout.BASE.headerBytes() || position + size > fileBytes) {
+            end(Stop.CORRUPT);
+        }
     }
 }

@@ -68,13 +68,14 @@ final class StreamIndex {
         return (slot + SLOT_WORDS) & (words.length - 1);
     }
 
-    boolean mayHold(long hash) {
-        return ((long) WORD.getAcquire(filter, filterWord(hash)) >>> (hash >>> 32) & 1) != 0;
+    /** 1 if the key may be here, else 0. */
+    int filterBit(long hash) {
+        return (int) ((long) WORD.getAcquire(filter, filterWord(hash)) >>> (hash >>> 32)) & 1;
     }
 
-    /** Pulls the key's first slot into the cache if it may be here. It has no branch, so that misses overlap. */
+    /** Pulls the key's first slot into the cache. */
     long touch(long hash) {
-        int slot = home(hash) & -(int) (filter[filterWord(hash)] >>> (hash >>> 32) & 1);
+        int slot = home(hash);
         return words[slot] + words[slot + LOCATION];
     }
 

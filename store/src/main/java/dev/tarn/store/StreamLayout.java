@@ -9,22 +9,19 @@ import java.util.Arrays;
 
 /** A stream entry's bytes: an {@link EntryLayout} with the further header fields {@code kind:1 offset:8}. */
 final class StreamLayout {
-    static final EntryLayout ENTRY = new EntryLayout(19, StreamEntry.MAX_VALUE_BYTES);
-    static final byte PUT = 0;
+    static final EntryLayout ENTRY = EntryLayout.STREAM;
+    static final byte PUT = EntryLayout.PUT;
     static final byte DELETE = 1;
     static final byte COMPOSED = 2;
-
-    private static final int KIND_AT = 10;
-    private static final int OFFSET_AT = 11;
 
     private StreamLayout() {}
 
     static byte kind(byte[] bytes, int entry) {
-        return bytes[entry + KIND_AT];
+        return bytes[entry + EntryLayout.KIND_AT];
     }
 
     static long offset(byte[] bytes, int entry) {
-        return LittleEndian.getLong(bytes, entry + OFFSET_AT);
+        return EntryLayout.streamOffset(bytes, entry);
     }
 
     static long hash(byte[] bytes, int entry) {
@@ -32,12 +29,12 @@ final class StreamLayout {
     }
 
     static void write(byte[] bytes, int entry, ByteString key, long offset, Kind kind, ByteString value) {
-        bytes[entry + KIND_AT] = switch (kind) {
+        bytes[entry + EntryLayout.KIND_AT] = switch (kind) {
             case PUT -> PUT;
             case DELETE -> DELETE;
             case COMPOSED -> COMPOSED;
         };
-        LittleEndian.putLong(bytes, entry + OFFSET_AT, offset);
+        LittleEndian.putLong(bytes, entry + EntryLayout.OFFSET_AT, offset);
         ENTRY.write(bytes, entry, key, value);
     }
 

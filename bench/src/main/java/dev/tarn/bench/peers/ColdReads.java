@@ -87,7 +87,7 @@ public final class ColdReads {
                     new TarnTarget(cluster.start(), PinnedCluster.REGION, "cold", 2, List.of(server))) {
                 target.create(0);
                 target.push(new Corpus(workload(keys, 0)), 1);
-                cluster.stopOtherServers();
+                cluster.readyForReads();
                 // The push's writes would share the disk with the reads.
                 new ProcessBuilder("sync", "--file-system", dir.toString())
                         .start()

@@ -8,11 +8,13 @@ import com.google.common.collect.Multiset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which CPUs do what. Both stores get the same ones.
@@ -79,17 +81,29 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
         return cpus.stream().map(String::valueOf).collect(joining(","));
     }
 
-    static void pinThisProcess(List<Integer> cpus) throws IOException, InterruptedException {
-        String pid = String.valueOf(ProcessHandle.current().pid());
-        // It fails when a thread exits under it.
-        for (int attempt = 0; attempt < 5; attempt++) {
-            Process taskset = new ProcessBuilder("taskset", "--all-tasks", "--pid", "--cpu-list", list(cpus), pid)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-            if (taskset.waitFor() == 0) {
-                return;
+    /** All but the servers'. */
+    List<Integer> others() {
+        return Stream.concat(support.stream(), load.stream()).toList();
+    }
+
+    static void pinThisProcess(List<Integer> cpus) {
+        pin(ProcessHandle.current(), cpus);
+    }
+
+    static void pin(ProcessHandle process, List<Integer> cpus) {
+        ProcessBuilder taskset = new ProcessBuilder(
+                        "taskset", "--all-tasks", "--pid", "--cpu-list", list(cpus), "" + process.pid())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        try {
+            // It fails when a thread exits under it.
+            for (int attempt = 0; attempt < 5; attempt++) {
+                if (taskset.start().onExit().join().exitValue() == 0) {
+                    return;
+                }
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        throw new TarnException(ErrorCode.UNAVAILABLE, "taskset can't pin the load to CPUs " + list(cpus));
+        throw new TarnException(ErrorCode.UNAVAILABLE, "taskset can't pin a process to CPUs " + list(cpus));
     }
 }

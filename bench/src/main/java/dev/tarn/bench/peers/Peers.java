@@ -115,7 +115,7 @@ public final class Peers {
                 TarnTarget target =
                         new TarnTarget(cluster.start(), PinnedCluster.REGION, "peers", clients(), cluster.measured())) {
             Target filled = fill(target);
-            cluster.stopOtherServers();
+            cluster.readyForReads();
             long startNanos = System.nanoTime();
             long cpuBefore = Cpu.nanosOf(cluster.support());
             WindowReport peak = new RateSearch(workload, filled, progress).peak(startRate());

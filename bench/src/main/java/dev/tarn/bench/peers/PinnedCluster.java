@@ -17,14 +17,16 @@ import java.util.stream.Stream;
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
+    private final Cores cores;
     private final LocalCluster cluster;
     private final List<LocalNode> measured;
 
     PinnedCluster(Path dir, Cores cores) {
+        this.cores = cores;
         cluster = LocalCluster.create(dir, Layout.onFreePorts(cores.servers().size()), PinnedCluster::withoutSpares);
         cluster.tieToThisProcess();
         measured = cluster.nodes(PinnedCluster::isMeasured);
-        cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.support()))));
+        cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
         for (int i = 0; i < measured.size(); i++) {
             measured.get(i)
                     .setOptions(
@@ -47,9 +49,15 @@ final class PinnedCluster implements AutoCloseable {
                 || (node.role() == Role.CONTROLLER && node.region().equals(REGION)));
     }
 
-    /** Keeps a hedged read from being served by a core that isn't counted. The log keeps its three regions. */
-    void stopOtherServers() {
+    /**
+     * Call once the data is loaded. Stopping the other regions' servers keeps a hedged read from being served by a core
+     * that isn't counted. The log keeps its three regions, and makes way for the load generator.
+     */
+    void readyForReads() {
         cluster.kill(cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node)));
+        for (LocalNode node : cluster.nodes(node -> node.role() != Role.SERVER)) {
+            Cores.pin(node.process().orElseThrow(), cores.support());
+        }
     }
 
     @Override

@@ -134,7 +134,7 @@ public final class Savings {
     }
 
     private void warmUp(Workload workload, Target... targets) {
-        cluster.stopOtherServers();
+        cluster.readyForReads();
         progress.accept("Warming up");
         for (Target target : targets) {
             load(workload.at(workload.readsPerSecond() / 2, Load.WINDOW_SECONDS), target);

@@ -13,8 +13,24 @@ public record EntryLayout(int headerBytes, int maxValueBytes) {
     /** A base's entries have no further header fields. */
     public static final EntryLayout BASE = new EntryLayout(10, Limits.VALUE_BYTES);
 
+    /** A stream store's entries have {@code kind:1 offset:8}. A composed value adds its fields to a whole one. */
+    public static final EntryLayout STREAM = new EntryLayout(19, 3 * Limits.VALUE_BYTES);
+
+    public static final int KIND_AT = 10;
+    public static final int OFFSET_AT = 11;
+    public static final byte PUT = 0;
+
     private static final int KEY_LENGTH = 4;
     private static final int VALUE_LENGTH = 6;
+
+    /** Of a stream entry. */
+    public static boolean isPut(byte[] bytes, int entry) {
+        return bytes[entry + KIND_AT] == PUT;
+    }
+
+    public static long streamOffset(byte[] bytes, int entry) {
+        return LittleEndian.getLong(bytes, entry + OFFSET_AT);
+    }
 
     public static int keyLength(byte[] bytes, int entry) {
         return LittleEndian.getUnsignedShort(bytes, entry + KEY_LENGTH);

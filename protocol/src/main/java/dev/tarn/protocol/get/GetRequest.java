@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param minPositions per key, the stream position that its replica must have reached; 0 when the session saw nothing
  * @param waitMs how long the server may wait for its replicas to reach the version and those positions
  * @param view what to return in place of whole values
+ * @param asStored whether entries may come as they are stored, unchecked. Reading the reply then checks them, and fails
+ *     with CORRUPT if one is not right; ask again {@link #checkedByServer}, which lets the server find and repair it
  */
 public record GetRequest(
         long datasetId,
@@ -15,4 +17,16 @@ public record GetRequest(
         byte[][] keys,
         long[] minPositions,
         int waitMs,
-        @Nullable View view) {}
+        @Nullable View view,
+        boolean asStored) {
+
+    /** A request whose entries the server checks. */
+    public GetRequest(
+            long datasetId, long version, byte[][] keys, long[] minPositions, int waitMs, @Nullable View view) {
+        this(datasetId, version, keys, minPositions, waitMs, view, false);
+    }
+
+    public GetRequest checkedByServer() {
+        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view);
+    }
+}

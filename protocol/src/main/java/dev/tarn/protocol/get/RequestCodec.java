@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 count:4 viewLength:4 view key*
+ * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key*
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
  * </pre>
  *
  * An instance reads requests one after another, without allocating for their keys.
  */
 public final class RequestCodec {
-    private static final int HEADER_BYTES = 28;
+    private static final int HEADER_BYTES = 29;
     private static final int HAS_POSITION = 0x8000;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final byte FIELDS = 0;
@@ -35,6 +35,7 @@ public final class RequestCodec {
     private long datasetId;
     private long version;
     private int waitMs;
+    private boolean asStored;
     private int count;
     private @Nullable View view;
 
@@ -42,7 +43,10 @@ public final class RequestCodec {
         byte[][] keys = request.keys();
         ByteBuf view = request.view() == null ? Unpooled.EMPTY_BUFFER : encode(request.view());
         out.writeLong(request.datasetId()).writeLong(request.version()).writeInt(request.waitMs());
-        out.writeInt(keys.length).writeInt(view.readableBytes()).writeBytes(view);
+        out.writeBoolean(request.asStored())
+                .writeInt(keys.length)
+                .writeInt(view.readableBytes())
+                .writeBytes(view);
         for (int i = 0; i < keys.length; i++) {
             long minPosition = request.minPositions()[i];
             if (minPosition == 0) {
@@ -81,6 +85,7 @@ public final class RequestCodec {
         datasetId = body.getLong();
         version = body.getLong();
         waitMs = body.getInt();
+        asStored = body.get() != 0;
         count = body.getInt();
         Limits.check("The number of keys", Integer.toUnsignedLong(count), Limits.KEYS_PER_REQUEST);
         int viewLength = body.getInt();
@@ -114,6 +119,10 @@ public final class RequestCodec {
 
     public int waitMs() {
         return waitMs;
+    }
+
+    public boolean asStored() {
+        return asStored;
     }
 
     public @Nullable View view() {

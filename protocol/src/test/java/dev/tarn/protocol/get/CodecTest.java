@@ -1,8 +1,11 @@
 package dev.tarn.protocol.get;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.EntryLayout;
+import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,7 +26,7 @@ class CodecTest {
 
     private static ByteBuf reply() {
         ByteBuf out = Unpooled.buffer();
-        ReplyCodec.writeHeader(out, 4, Long.MAX_VALUE, 3);
+        ReplyCodec.writeHeader(out, 4, Long.MAX_VALUE, 3, 0);
         ReplyCodec.writeAnswerHead(out, Outcome.FOUND, 0, 2);
         out.writeBytes(KEYS[0]);
         ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, 12, 0);
@@ -49,11 +52,50 @@ class CodecTest {
 
     @Test
     void repliesSurviveTheWire() {
-        GetReply reply = ReplyCodec.read(reply());
+        GetReply reply = ReplyCodec.read(reply(), KEYS);
         assertThat(reply.lagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);
         assertThat(reply.outcomes()).containsExactly(Outcome.FOUND, Outcome.ABSENT, Outcome.BEHIND);
         assertThat(reply.values()).isDeepEqualTo(new byte[][] {KEYS[0], null, null});
         assertThat(reply.positions()).containsExactly(0, 12, 0);
+    }
+
+    private static byte[] storedEntry(EntryLayout layout) {
+        byte[] entry = new byte[layout.sizeOf(KEYS[0].length, KEYS[2].length)];
+        if (layout.equals(EntryLayout.STREAM)) {
+            LittleEndian.putLong(entry, EntryLayout.OFFSET_AT, 41);
+        }
+        layout.write(entry, 0, KEYS[0], KEYS[2]);
+        return entry;
+    }
+
+    private static GetReply readStored(byte[] entry, EntryLayout layout, byte[] key) {
+        ByteBuf out = Unpooled.buffer();
+        ReplyCodec.writeHeader(out, 4, 0, 1, entry.length);
+        ReplyCodec.writeEntryHead(out.writeBytes(entry), entry.length, layout.headerBytes());
+        return ReplyCodec.read(out, new byte[][] {key});
+    }
+
+    @Test
+    void storedEntriesGiveTheirValueAndPosition() {
+        GetReply inBase = readStored(storedEntry(EntryLayout.BASE), EntryLayout.BASE, KEYS[0]);
+        GetReply streamed = readStored(storedEntry(EntryLayout.STREAM), EntryLayout.STREAM, KEYS[0]);
+        assertThat(List.of(inBase.values()[0], streamed.values()[0])).containsExactly(KEYS[2], KEYS[2]);
+        assertThat(List.of(inBase.positions()[0], streamed.positions()[0])).containsExactly(0L, 42L);
+    }
+
+    @Test
+    void aStoredEntryWithAnyBitFlippedOrOfAnotherKeyIsRefused() {
+        for (EntryLayout layout : List.of(EntryLayout.BASE, EntryLayout.STREAM)) {
+            for (int bit = 0; bit < storedEntry(layout).length * Byte.SIZE; bit++) {
+                byte[] entry = storedEntry(layout);
+                entry[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+                assertThatThrownBy(() -> readStored(entry, layout, KEYS[0])).hasMessageContaining("damaged");
+            }
+            for (byte[] other : new byte[][] {{1}, {1, 3}, {1, 2, 3}, {1, 2, 3, 4}}) {
+                assertThatThrownBy(() -> readStored(storedEntry(layout), layout, other))
+                        .hasMessageContaining("another key");
+            }
+        }
     }
 
     @Test
@@ -68,7 +110,7 @@ class CodecTest {
                 if (round % 2 == 0) {
                     new RequestCodec().read(bytes);
                 } else {
-                    ReplyCodec.read(bytes);
+                    ReplyCodec.read(bytes, KEYS);
                 }
             } catch (TarnException expected) {
                 refused++;

@@ -7,62 +7,52 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.records.UpdateCodec;
+import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
-import dev.tarn.server.replica.Composed;
 import dev.tarn.server.replica.DatasetView;
-import dev.tarn.server.replica.HeldVersion;
-import dev.tarn.server.replica.Replica;
+import dev.tarn.store.EntryCopier;
 import dev.tarn.store.ExcerptReader;
 import dev.tarn.store.ExcerptTable;
 import dev.tarn.store.LookupBatch;
-import dev.tarn.store.StreamState;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One thread's work on one request after another: {@link #parse}, {@link #locate}, {@link #answer}, {@link #clear}.
- *
- * <p>A replica's freshness and position are read before its keys are looked up. Both only grow, so what they promise
- * holds for the answers.
- */
+/** One thread's work on one request after another: {@link #parse}, {@link #locate}, {@link #answer}, {@link #clear}. */
 final class BatchRead {
-    private static final Outcome[] REFUSALS = {Outcome.NOT_SERVING, Outcome.NO_VERSION, Outcome.BEHIND};
-    private static final int NOT_SERVING = -1;
-    private static final int NO_VERSION = -2;
-    private static final int BEHIND = -3;
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    /** Entries go out as stored only in a reply so far below the limit that their keys and headers don't matter. */
+    private static final int MAX_STORED_BYTES = Limits.REQUEST_BYTES / 2;
 
     private final Catalog catalog;
     private final Loop loop;
     private final RequestCodec request = new RequestCodec();
+    private final PartitionReads partitions = new PartitionReads();
     private final LookupBatch lookups = new LookupBatch();
+    private final EntryCopier copier = new EntryCopier(lookups);
     private final MathChoice math;
     private final ExcerptReader excerpts;
     /** By partition, the position that would let a refused key be answered. */
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
-    /** Per key, its number among the look-ups, or one of the refusals above. */
+    /** Per key, its number among the look-ups, or the complement of its refusal's ordinal. */
     private int[] slots = {};
-    /** Per key, its replica's state from before the look-up. */
-    private StreamState[] states = {};
 
-    private int located;
-    private int replyStart;
+    private long[] hashes = {};
     private int replyBytes;
     private long freshAsOfMs;
     /** The same for the replicas that lack what the request asks for. */
     private long behindFreshAsOfMs;
 
     private @Nullable DatasetView dataset;
-    private @Nullable ViewRead view;
 
     BatchRead(Catalog catalog, Loop loop, ExcerptTable excerptTable, MathChoice math) {
         this.math = math;
@@ -84,55 +74,46 @@ final class BatchRead {
     void locate() {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
-        freshAsOfMs = found.controlFreshAsOfMs(Math.min(request.version(), found.currentVersion()));
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
+        freshAsOfMs = request.version() < found.currentVersion()
+                ? found.controlFreshAsOfMs(request.version())
+                : behindFreshAsOfMs;
         if (slots.length < request.count()) {
             slots = new int[request.count()];
-            states = new StreamState[request.count()];
+            hashes = new long[request.count()];
         }
         for (int key = 0; key < request.count(); key++) {
-            slots[key] = admit(found, key);
+            hashes[key] = KeyHash.of(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
+        }
+        for (int key = 0; key < request.count(); key++) {
+            slots[key] = admit(key);
         }
         lookups.locate();
     }
 
-    private int admit(DatasetView source, int key) {
-        long hash = hash(key);
-        int partition = KeyHash.partition(hash, source.partitions());
-        Replica replica = source.replica(partition);
-        if (replica == null) {
-            return NOT_SERVING;
+    private int admit(int key) {
+        Held held = heldFor(key);
+        if (held == null) {
+            return refused(partitions.refusal());
         }
-        long replicaFreshAsOfMs = replica.freshAsOfMs();
-        states[key] = replica.stream().state();
-        long position = states[key].position();
-        if (!replica.serving()) {
-            return NOT_SERVING;
+        long needed = Math.max(held.version().minPosition(), request.minPosition(key));
+        if (held.state().position() < needed) {
+            return refuseAsBehind(held, needed);
         }
-        HeldVersion version = replica.version(request.version());
-        if (version == null) {
-            return NO_VERSION;
-        }
-        long needed = Math.max(version.minPosition(), request.minPosition(key));
-        if (position < needed) {
-            awaitedPositions.merge(partition, needed, Math::max);
-            behindFreshAsOfMs = Math.min(behindFreshAsOfMs, replicaFreshAsOfMs);
-            return position < version.minPosition() ? NO_VERSION : BEHIND;
-        }
-        freshAsOfMs = Math.min(freshAsOfMs, replicaFreshAsOfMs);
-        located++;
-        return add(lookups, key, hash, replica, version, version.cut());
+        freshAsOfMs = Math.min(freshAsOfMs, held.freshAsOfMs());
+        return lookups.add(
+                request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
     }
 
-    private int add(LookupBatch batch, int key, long hash, Replica replica, HeldVersion version, long cut) {
-        return batch.add(
-                request.keyBytes(),
-                request.keyOffset(key),
-                request.keyLength(key),
-                hash,
-                replica.stream(),
-                version.base(),
-                cut);
+    private int refuseAsBehind(Held held, long needed) {
+        awaitedPositions.merge(held.partition(), needed, Math::max);
+        behindFreshAsOfMs = Math.min(behindFreshAsOfMs, held.freshAsOfMs());
+        return refused(held.state().position() < held.version().minPosition() ? Outcome.NO_VERSION : Outcome.BEHIND);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static int refused(Outcome cause) {
+        return ~cause.ordinal();
     }
 
     /** Whether the request knows of a version or a write that should arrive here soon. */
@@ -147,7 +128,7 @@ final class BatchRead {
     /** Starts all the disk reads at once, so that they overlap. Returns how many. */
     int startLoading() {
         int started = 0;
-        for (int slot = 0; slot < located; slot++) {
+        for (int slot = 0; slot < located(); slot++) {
             if (!lookups.isResident(slot)) {
                 lookups.startLoading(slot);
                 started++;
@@ -158,153 +139,72 @@ final class BatchRead {
 
     /** The whole reply, which the caller must send. */
     ByteBuf answer(Exchange exchange) {
-        View wanted = request.view();
-        if (wanted == null) {
-            lookups.touch();
-        } else {
-            view = new ViewRead(source(), wanted, math, excerpts, located);
-        }
-        ByteBuf out = exchange.allocate(expectedBytes());
+        ViewRead view = prepareValues();
+        int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(), Limits.REQUEST_BYTES) : 0;
+        ByteBuf out = exchange.allocate(
+                ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes);
         try {
-            replyStart = out.writerIndex();
-            out.writerIndex(replyStart + ReplyCodec.HEADER_BYTES);
-            for (int key = 0; key < request.count(); key++) {
-                writeAnswer(key, out);
-            }
-            // Last, so that the lag covers any time spent above. One is added for the clock's rounding.
-            long lagMs = located == 0 && !isAhead()
-                    ? 0
-                    : loop.nowMs() + 1 - (located == 0 ? behindFreshAsOfMs : freshAsOfMs);
-            replyBytes = out.writerIndex() - replyStart;
-            ReplyCodec.writeHeader(out.writerIndex(replyStart), source().currentVersion(), lagMs, request.count());
-            return out.writerIndex(replyStart + replyBytes);
+            int start = out.writerIndex();
+            out.writerIndex(start + ReplyCodec.HEADER_BYTES);
+            boolean asStored = request.asStored() && view == null && valueBytes <= MAX_STORED_BYTES;
+            int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
+            writeAnswers(out, view, storedBytes);
+            replyBytes = out.writerIndex() - start;
+            // Last, so that the lag covers any time spent above.
+            ReplyCodec.writeHeader(
+                    out.writerIndex(start), source().currentVersion(), lagMs(), request.count(), storedBytes);
+            return out.writerIndex(start + replyBytes);
         } catch (RuntimeException e) {
             out.release();
             throw e;
         }
     }
 
-    private int expectedBytes() {
-        long valueBytes = 0;
-        for (int slot = 0; view == null && slot < located; slot++) {
-            valueBytes += lookups.locatedBytes(slot);
+    /** Starts bringing in what the answers will read. Null unless the request has a view. */
+    private @Nullable ViewRead prepareValues() {
+        View wanted = request.view();
+        if (wanted == null) {
+            lookups.touch();
+            return null;
         }
-        return ReplyCodec.HEADER_BYTES
-                + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES
-                + (int) Math.min(valueBytes, Limits.REQUEST_BYTES);
+        return new ViewRead(source(), wanted, math, excerpts, located());
     }
 
-    private void writeAnswer(int key, ByteBuf out) {
-        if (slots[key] < 0) {
-            ReplyCodec.writeAnswerHead(out, REFUSALS[-1 - slots[key]], 0, 0);
-            return;
-        }
-        byte[] viewed = view == null ? null : view.ofExcerpt(slots[key]);
-        if (viewed != null) {
-            writeFound(out, excerpts.streamOffset() + 1, viewed, 0, viewed.length);
-            return;
-        }
-        LookupBatch.Result result = read(key);
-        if (view != null && result == LookupBatch.Result.FOUND) {
-            if (lookups.streamOffset() < 0
-                    && Coding.mayBeCompressed(lookups.buffer(), lookups.valueStart(), lookups.valueLength())) {
-                writeDecoded(key, out);
-                return;
+    private int copyEntries(ByteBuf out, int room) {
+        int mark = source().codec().isBytes() ? EntryCopier.NO_MARK : UpdateCodec.UNFINISHED;
+        int copied = copier.copy(MemorySegment.ofBuffer(out.internalNioBuffer(out.writerIndex(), room)), mark);
+        out.writerIndex(out.writerIndex() + copied);
+        return copied;
+    }
+
+    private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
+        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes);
+        for (int key = 0; key < request.count(); key++) {
+            int slot = slots[key];
+            if (slot < 0) {
+                ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], 0, 0);
+            } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
+                ReplyCodec.writeEntryHead(out, copier.copiedBytes(slot), copier.headerBytes(slot));
+            } else {
+                checked.write(slot, requireNonNull(heldFor(key)));
             }
-            view.remember(slots[key], ByteBuffer.wrap(lookups.buffer(), lookups.valueStart(), lookups.valueLength()));
-        }
-        long position = lookups.streamOffset() + 1;
-        switch (result) {
-            case FOUND -> writeValue(out, position, lookups.buffer(), lookups.valueStart(), lookups.valueLength());
-            case ABSENT -> ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, position, 0);
-            case COMPOSED -> writeComposed(key, out);
-            case CORRUPT, CLOSED -> refuse(key, result, out);
         }
     }
 
-    private LookupBatch.Result read(int key) {
-        LookupBatch.Result result = lookups.read(slots[key]);
-        boolean unfinished = result == LookupBatch.Result.FOUND
-                && source().codec()
-                        .updates()
-                        .isUnfinished(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
-        return unfinished ? LookupBatch.Result.ABSENT : result;
-    }
-
-    private void writeValue(ByteBuf out, long position, byte[] bytes, int start, int length) {
-        if (view == null) {
-            writeFound(out, position, bytes, start, length);
-        } else {
-            byte[] viewed = view.of(ByteBuffer.wrap(bytes, start, length));
-            writeFound(out, position, viewed, 0, viewed.length);
+    private long lagMs() {
+        if (located() == 0 && !isAhead()) {
+            return 0;
         }
-    }
-
-    private void writeFound(ByteBuf out, long position, byte[] bytes, int start, int length) {
-        long headBytes = (long) (request.count() + 3) * ReplyCodec.MAX_ANSWER_HEAD_BYTES;
-        Limits.check(
-                "The size in bytes of a batch-get's values",
-                out.writerIndex() - replyStart - headBytes + length,
-                Limits.REQUEST_BYTES);
-        ReplyCodec.writeAnswerHead(out, Outcome.FOUND, position, length);
-        out.writeBytes(bytes, start, length);
-    }
-
-    /** A view needs the record itself. A whole value is sent as it is stored, and the client decodes it. */
-    private void writeDecoded(int key, ByteBuf out) {
-        HeldVersion version = replicaOf(key).version(request.version());
-        if (version == null) {
-            refuse(key, LookupBatch.Result.CLOSED, out);
-        } else {
-            byte[] value = version.decode(lookups.value());
-            writeValue(out, 0, value, 0, value.length);
-        }
-    }
-
-    private void writeComposed(int key, ByteBuf out) {
-        Composed composed = Composed.parse(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
-        Replica replica = replicaOf(key);
-        HeldVersion version = replica.version(request.version());
-        if (version == null) {
-            refuse(key, LookupBatch.Result.CLOSED, out);
-            return;
-        }
-        byte[] baseValue = null;
-        if (composed.needsBase(version.cut())) {
-            LookupBatch base = new LookupBatch();
-            // No stream entry reaches this cut.
-            add(base, key, hash(key), replica, version, Long.MAX_VALUE);
-            base.run();
-            LookupBatch.Result result = base.read(0);
-            if (result != LookupBatch.Result.FOUND && result != LookupBatch.Result.ABSENT) {
-                refuse(key, result, out);
-                return;
-            }
-            baseValue = result == LookupBatch.Result.FOUND ? version.decode(base.value()) : null;
-        }
-        Composed.Resolved resolved = composed.resolve(version.cut(), baseValue, states[key], source().codec());
-        byte[] value = resolved.value();
-        if (value == null) {
-            ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, resolved.position(), 0);
-        } else {
-            writeValue(out, resolved.position(), value, 0, value.length);
-        }
-    }
-
-    private void refuse(int key, LookupBatch.Result cause, ByteBuf out) {
-        if (cause == LookupBatch.Result.CORRUPT) {
-            replicaOf(key).reportCorrupt("a read found a damaged entry");
-        }
-        ReplyCodec.writeAnswerHead(out, Outcome.NOT_SERVING, 0, 0);
+        // One is added for the clock's rounding.
+        return loop.nowMs() + 1 - (located() == 0 ? behindFreshAsOfMs : freshAsOfMs);
     }
 
     /** Lets go of the stores. */
     void clear() {
         lookups.clear();
+        partitions.clear();
         awaitedPositions.clear();
-        located = 0;
         dataset = null;
-        view = null;
     }
 
     Dataset dataset() {
@@ -328,18 +228,14 @@ final class BatchRead {
     }
 
     int located() {
-        return located;
+        return lookups.count();
     }
 
     private DatasetView source() {
         return requireNonNull(dataset);
     }
 
-    private long hash(int key) {
-        return KeyHash.of(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
-    }
-
-    private Replica replicaOf(int key) {
-        return requireNonNull(source().replica(KeyHash.partition(hash(key), source().partitions())));
+    private @Nullable Held heldFor(int key) {
+        return partitions.find(source(), KeyHash.partition(hashes[key], source().partitions()), request.version());
     }
 }

@@ -31,6 +31,11 @@ final class ViewRead {
         return excerpts.read(key) ? function.applyToExcerpt(excerpts.excerpt()) : null;
     }
 
+    /** The position that shows the last excerpt's value. */
+    long excerptPosition() {
+        return excerpts.streamOffset() + 1;
+    }
+
     byte[] of(ByteBuffer value) {
         return function.apply(value);
     }

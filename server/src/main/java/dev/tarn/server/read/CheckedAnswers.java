@@ -1,0 +1,116 @@
+package dev.tarn.server.read;
+
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.get.ReplyCodec;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.read.PartitionReads.Held;
+import dev.tarn.server.replica.Composed;
+import dev.tarn.store.LookupBatch;
+import dev.tarn.store.LookupBatch.Result;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the answers that the server has to check or work out itself: all but the entries that go out as stored. */
+final class CheckedAnswers {
+    private final LookupBatch lookups;
+    private final DatasetCodec codec;
+    private final @Nullable ViewRead view;
+    private final ByteBuf out;
+    private long valueBytes;
+
+    /** @param storedBytes what the reply holds already */
+    CheckedAnswers(LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes) {
+        this.lookups = lookups;
+        this.codec = codec;
+        this.view = view;
+        this.out = out;
+        valueBytes = storedBytes;
+    }
+
+    /** @param lookup the key's number among the look-ups */
+    void write(int lookup, Held held) {
+        byte[] viewed = view == null ? null : view.ofExcerpt(lookup);
+        if (view != null && viewed != null) {
+            writeFound(view.excerptPosition(), viewed, 0, viewed.length);
+            return;
+        }
+        Result result = lookups.read(lookup);
+        switch (result) {
+            case FOUND -> writeStored(lookup, held);
+            case ABSENT -> writeAbsent(lookups.streamOffset() + 1);
+            case COMPOSED -> writeComposed(lookup, held);
+            case CORRUPT, CLOSED -> refuse(held, result);
+        }
+    }
+
+    private void writeStored(int lookup, Held held) {
+        byte[] bytes = lookups.buffer();
+        int start = lookups.valueStart();
+        int length = lookups.valueLength();
+        long position = lookups.streamOffset() + 1;
+        if (codec.updates().isUnfinished(bytes, start, length)) {
+            writeAbsent(position);
+        } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
+            // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
+            byte[] value = held.version().decode(lookups.value());
+            writeValue(position, value, 0, value.length);
+        } else {
+            if (view != null) {
+                view.remember(lookup, ByteBuffer.wrap(bytes, start, length));
+            }
+            writeValue(position, bytes, start, length);
+        }
+    }
+
+    private void writeComposed(int lookup, Held held) {
+        Composed composed = Composed.parse(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
+        long cut = held.version().cut();
+        byte[] baseValue = null;
+        if (composed.needsBase(cut)) {
+            LookupBatch base = lookups.inBaseAlone(lookup, held.version().base());
+            Result result = base.read(0);
+            if (result != Result.FOUND && result != Result.ABSENT) {
+                refuse(held, result);
+                return;
+            }
+            baseValue = result == Result.FOUND ? held.version().decode(base.value()) : null;
+        }
+        Composed.Resolved resolved = composed.resolve(cut, baseValue, held.state(), codec);
+        byte[] value = resolved.value();
+        if (value == null) {
+            writeAbsent(resolved.position());
+        } else {
+            writeValue(resolved.position(), value, 0, value.length);
+        }
+    }
+
+    private void writeValue(long position, byte[] bytes, int start, int length) {
+        if (view == null) {
+            writeFound(position, bytes, start, length);
+        } else {
+            byte[] viewed = view.of(ByteBuffer.wrap(bytes, start, length));
+            writeFound(position, viewed, 0, viewed.length);
+        }
+    }
+
+    private void writeFound(long position, byte[] bytes, int start, int length) {
+        valueBytes += length;
+        Limits.check("The size in bytes of a batch-get's values", valueBytes, Limits.REQUEST_BYTES);
+        ReplyCodec.writeAnswerHead(out, Outcome.FOUND, position, length);
+        out.writeBytes(bytes, start, length);
+    }
+
+    private void writeAbsent(long position) {
+        ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, position, 0);
+    }
+
+    private void refuse(Held held, Result cause) {
+        if (cause == Result.CORRUPT) {
+            held.replica().reportCorrupt("a read found a damaged entry");
+        }
+        ReplyCodec.writeAnswerHead(out, Outcome.NOT_SERVING, 0, 0);
+    }
+}
