@@ -104,6 +104,7 @@ public final class Base implements AutoCloseable {
     public void sync() {
         long size = blocks.size();
         Disk.sync(blocks.path());
+        PageCache.passed(blocks.path(), syncedBytes, size);
         syncedBytes = size;
     }
 
@@ -127,6 +128,7 @@ public final class Base implements AutoCloseable {
 
     private void readFile(BaseFeed.Builder feed, long bytesSoFar, int maxBytes) {
         try (FrameReader reader = blocks.readNear(feed.getTo())) {
+            long start = reader.position();
             for (long bytes = bytesSoFar; reader.hasNext() && (bytes == 0 || bytes < maxBytes); ) {
                 Frame frame = reader.next();
                 if (frame.to() > feed.getTo()) {
@@ -135,6 +137,7 @@ public final class Base implements AutoCloseable {
                     bytes += frame.size();
                 }
             }
+            PageCache.passed(blocks.path(), start, reader.position());
         }
     }
 

@@ -126,7 +126,7 @@ final class Mapping implements AutoCloseable {
     }
 
     @SuppressWarnings("restricted")
-    private static MethodHandle libc(String name, FunctionDescriptor signature) {
+    static MethodHandle libc(String name, FunctionDescriptor signature) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
     }
