@@ -40,6 +40,18 @@ class BudgetTest {
     }
 
     @Test
+    void aLowRateSpacesItsStepsOut() {
+        load = Load.SUFFERING;
+        start(new Budget(loop, false, STEP_BYTES));
+        loop.runFor(10_000);
+        for (int i = 0; i < 100; i++) {
+            moved.clear();
+            loop.runFor(20);
+            assertThat(moved.values().stream().mapToLong(Long::longValue).sum()).isLessThanOrEqualTo(STEP_BYTES);
+        }
+    }
+
+    @Test
     void anUnlimitedBudgetHoldsNothingBack() {
         load = Load.SUFFERING;
         start(new Budget(loop, true, STEP_BYTES));

@@ -18,7 +18,6 @@ public final class Budget {
     private static final long LOWEST_FLOOR = 4L << 20;
     private static final long HIGHEST_FLOOR = 16L << 20;
     private static final long FASTEST_BYTES_PER_SECOND = 8L << 30;
-    private static final long FIRST_BYTES_PER_SECOND = 128L << 20;
     private static final int CONCURRENT_STEPS = 8;
     private static final int REBUILD_STEPS_PER_PUSH_STEP = 3;
     private static final long BURST_MS = 20;
@@ -37,10 +36,11 @@ public final class Budget {
 
     private final Loop loop;
     private final boolean unlimited;
+    private final int stepBytes;
     private final long slowestBytesPerSecond;
     private final Deque<Runnable> rebuilds = new ArrayDeque<>();
     private final Deque<Runnable> pushes = new ArrayDeque<>();
-    private volatile long bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    private volatile long bytesPerSecond = FASTEST_BYTES_PER_SECOND;
     private int running;
     private int rebuildStepsInARow;
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
@@ -51,6 +51,7 @@ public final class Budget {
     public Budget(Loop loop, boolean unlimited, int stepBytes) {
         this.loop = loop;
         this.unlimited = unlimited;
+        this.stepBytes = stepBytes;
         slowestBytesPerSecond = Math.clamp(FEWEST_STEPS_PER_SECOND * stepBytes, LOWEST_FLOOR, HIGHEST_FLOOR);
         adjustedMs = loop.nowMs();
     }
@@ -101,8 +102,12 @@ public final class Budget {
     private void ended(long bytes) {
         running--;
         bytesSinceAdjusted += bytes;
-        paidUntilMs = Math.max(paidUntilMs, (double) (loop.nowMs() - BURST_MS)) + 1000.0 * bytes / bytesPerSecond;
+        charge(bytes - stepBytes);
         admitNext();
+    }
+
+    private void charge(long bytes) {
+        paidUntilMs = Math.max(paidUntilMs, (double) (loop.nowMs() - BURST_MS)) + 1000.0 * bytes / bytesPerSecond;
     }
 
     private void admitNext() {
@@ -116,6 +121,8 @@ public final class Budget {
                     rebuilds.isEmpty() || (!pushes.isEmpty() && rebuildStepsInARow >= REBUILD_STEPS_PER_PUSH_STEP);
             rebuildStepsInARow = pushesTurn ? 0 : Math.min(rebuildStepsInARow + 1, REBUILD_STEPS_PER_PUSH_STEP);
             running++;
+            // In advance, or all the steps that may run together would start together, however low the rate.
+            charge(stepBytes);
             (pushesTurn ? pushes : rebuilds).remove().run();
         }
     }
