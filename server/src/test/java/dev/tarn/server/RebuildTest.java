@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.get.GetReply;
@@ -129,6 +130,20 @@ class RebuildTest {
         assertThat(wiped.stream().mapToDouble(TestServer::logBytes).sum() - before)
                 .as("heartbeats alone")
                 .isLessThan(200);
+    }
+
+    @Test
+    void aLeaderWipedDuringAPushTakesFromTheLogOnlyWhatItsPeersLack() throws IOException {
+        Manifest manifest = rig.write(102, rows("night 2"));
+        rig.loop.runFor(1_000);
+        TestServer leader = rig.server("a");
+        leader.wipe();
+        double before = leader.count("base.bytes", "source", "log");
+        leader.start();
+        rig.loop.runFor(10_000);
+        rig.changeLastPush(push -> push.setStage(Push.Stage.SEALED).setManifest(manifest));
+        rig.loop.runUntil(5_000, () -> leader.replica().getReadyPushesList().contains(102L));
+        assertThat(leader.count("base.bytes", "source", "log")).isEqualTo(before);
     }
 
     @Test

@@ -176,6 +176,12 @@ final class Rig implements AutoCloseable {
 
     /** Writes and seals a push whose cut is the log's end, one block a row. */
     void push(long id, List<Map.Entry<String, byte[]>> rows) {
+        Manifest manifest = write(id, rows);
+        changeLastPush(last -> last.setStage(Push.Stage.SEALED).setManifest(manifest));
+    }
+
+    /** Leaves the push unsealed. */
+    Manifest write(long id, List<Map.Entry<String, byte[]>> rows) {
         Topic topic = Topic.batch(DATASET, id);
         await(log.create(topic, 2));
         Push push = Push.newBuilder()
@@ -189,11 +195,11 @@ final class Rig implements AutoCloseable {
             blocks.add(row.getKey().getBytes(UTF_8), row.getValue());
             await(log.append(topic, 0, blocks.finish()));
         }
-        Manifest.Builder manifest = Manifest.newBuilder()
+        return Manifest.newBuilder()
                 .addAttempts(id)
                 .addPartitions(blocks.totals().toManifest(rows.size()))
-                .addPartitions(PartitionManifest.getDefaultInstance());
-        changeLastPush(last -> last.setStage(Push.Stage.SEALED).setManifest(manifest));
+                .addPartitions(PartitionManifest.getDefaultInstance())
+                .build();
     }
 
     void changeLastPush(Consumer<Push.Builder> change) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a base with the blocks of its push. They come the way that the replica's stream does: from its leader, or from
- * the log. A replica that is late for the push first looks for a donor, a peer that holds the base whole.
+ * the log. A replica that is late for the push first looks for a donor: a peer that holds the base whole, or one in its
+ * region that has more of it.
  */
 final class BasePuller {
     private static final long REVIEW_MS = 200;
@@ -55,7 +56,7 @@ final class BasePuller {
         this.base = base;
         this.activity = activity;
         host = replica.host();
-        beganLate = hosted.push().hasManifest();
+        beganLate = hosted.push().hasManifest() || !replica.view().caughtUp();
         reading = activity.child();
         activity.after(0, () -> activity.repeat(REVIEW_MS, this::review));
     }
@@ -96,8 +97,11 @@ final class BasePuller {
     private void findDonor() {
         surveying = true;
         Survey survey = new Survey(host, replica.id());
-        Predicate<Answer> whole =
-                peer -> peer.feed().getWholeBasesList().contains(hosted.push().getId());
+        long pushId = hosted.push().getId();
+        List<String> neighbours = replica.peers().inRegion();
+        Predicate<Answer> hasMore = peer -> peer.feed().getWholeBasesList().contains(pushId)
+                || (neighbours.contains(peer.address())
+                        && peer.feed().getPartialBasesOrDefault(pushId, 0) > base.position());
         Consumer<Optional<Answer>> found = answer -> {
             surveying = false;
             surveyed = true;
@@ -107,7 +111,7 @@ final class BasePuller {
         };
         boolean follower = replica.puller().leader().isPresent();
         activity.when(
-                follower ? survey.first(replica.peers().inRegion(), whole) : survey.nearest(replica.peers(), whole),
+                follower ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore),
                 found,
                 failure -> found.accept(Optional.empty()));
     }
@@ -123,7 +127,7 @@ final class BasePuller {
     }
 
     /** The next review chooses again. */
-    private void failed(TarnException failure) {
+    private void giveUpSource() {
         if (donor != null) {
             donor = null;
             surveyed = false;
@@ -148,7 +152,7 @@ final class BasePuller {
                 },
                 failure -> {
                     replica.warn("can't read a batch log", failure.getMessage());
-                    failed(failure);
+                    giveUpSource();
                 });
     }
 
@@ -162,14 +166,18 @@ final class BasePuller {
 
     /** Waits outside the budget, so that a slow push holds up no other copy. */
     private void awaitBlocks(String peer) {
-        Call probe = call(fetch().setProbe(true).setWaitMs(Timing.POLL_WAIT_MS));
+        Call probe = call(fetch().setProbe(true).setWaitMs(peer.equals(donor) ? 0 : Timing.POLL_WAIT_MS));
         reading.when(
                 host.resources().live().transport().call(peer, probe, Timing.POLL_TIMEOUT_MS),
                 reply -> copy(peer, reply.getBaseFeed().getTo()),
-                this::failed);
+                failure -> giveUpSource());
     }
 
     private void copy(String peer, long available) {
+        if (base.position() >= available && peer.equals(donor)) {
+            giveUpSource();
+            return;
+        }
         if (base.position() >= available) {
             awaitBlocks(peer);
             return;
@@ -217,7 +225,7 @@ final class BasePuller {
                     if (failure.code() == ErrorCode.OVERLOADED) {
                         by.after(REVIEW_MS, () -> budgeted(from, step, next));
                     } else {
-                        failed(failure);
+                        giveUpSource();
                     }
                 });
     }

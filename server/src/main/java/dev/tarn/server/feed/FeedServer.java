@@ -39,6 +39,7 @@ public final class FeedServer {
         if (fetch.getProbe()) {
             StreamFeed.Builder feed = standing(replica, arrivedMs);
             replica.wholeBases().forEach(base -> feed.addWholeBases(base.push().getId()));
+            feed.putAllPartialBases(replica.partialBases());
             return CompletableFuture.completedFuture(reply(feed));
         }
         if (fetch.getRebuild()) {

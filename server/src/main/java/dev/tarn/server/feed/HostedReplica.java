@@ -280,6 +280,15 @@ final class HostedReplica {
         return bases.values().stream().filter(base -> base.whole().isPresent()).toList();
     }
 
+    /** Their positions, by push. */
+    Map<Long, Long> partialBases() {
+        Map<Long, Long> positions = new LinkedHashMap<>();
+        bases.forEach((pushId, base) -> base.store()
+                .filter(store -> !store.sealed())
+                .ifPresent(store -> positions.put(pushId, store.position())));
+        return positions;
+    }
+
     Peers peers() {
         return new Peers(host, dataset(), id().partition());
     }
