@@ -15,7 +15,9 @@ import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -29,8 +31,8 @@ final class Rebuilds {
     private static final long PATIENCE_MS = 180_000;
     private static final double SHARE_OF_PLAIN_COPY = 0.7;
 
-    /** The framing of blocks, which a push's own count leaves out. */
-    private static final double FRAMING = 1.01;
+    /** Pushes of the same rows are framed in slightly different blocks. */
+    private static final double FRAMING = 1.001;
 
     private Rebuilds() {}
 
@@ -49,6 +51,7 @@ final class Rebuilds {
         Admin admin = run.client(Heavy.REGION).admin();
         try (Heavy read = new Heavy(run, "read", workload, CLIENTS);
                 Heavy pushed = new Heavy(run, "pushed", other, 0)) {
+            double bytesPerPush = logBytesOfOnePush(run, pushed);
             CompletableFuture<List<WindowReport>> load = read.startWithProbe(workload);
             run.sleep((WARMUP_SECONDS + DRAIN_SECOND) * 1000L);
             run.mark("Drain " + drained);
@@ -57,7 +60,7 @@ final class Rebuilds {
             Run.otherRegions(drained)
                     .forEach(region ->
                             victims.add(run.bed().nodes(Role.SERVER, region).getLast()));
-            rebuildDuringPushes(run, victims, pushed);
+            rebuildDuringPushes(run, victims, pushed, bytesPerPush);
             run.demand().that("The load outlasts the rebuild", !load.isDone(), load.isDone() ? "no" : "yes");
             List<WindowReport> windows = read.finish(load);
             run.await("The restore", admin.setRegionDrained(drained, false));
@@ -69,7 +72,14 @@ final class Rebuilds {
         }
     }
 
-    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Heavy pushed) {
+    /** Each region's leaders read it from the log once. */
+    private static double logBytesOfOnePush(Run run, Heavy pushed) {
+        double before = baseBytesFromLog(run);
+        run.bed().withoutDelay(pushed::push);
+        return baseBytesFromLog(run) - before;
+    }
+
+    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Heavy pushed, double bytesPerPush) {
         List<ReplicaReport> lost = replicas(run, victims).toList();
         wipe(run, victims);
         double fromLogBefore = baseBytesFromLog(run);
@@ -78,17 +88,16 @@ final class Rebuilds {
             awaitServing(run, victims, lost.size());
             return watch.elapsed().toMillis();
         });
-        long pushedBytes = 0;
+        double due = 0;
         while (!rebuiltMs.isDone()) {
-            pushedBytes += pushed.push().bytes();
+            pushed.push();
+            due += bytesPerPush;
         }
         String size =
                 format("%d replicas and %.1f GB in %.1f s", lost.size(), bytes(lost) / 1e9, rebuiltMs.join() / 1e3);
         run.mark("Rebuilt " + size);
         run.demand().that("All is rebuilt", true, size);
-        // Each region's leaders read the pushes from the log once.
         double fromLog = baseBytesFromLog(run) - fromLogBefore;
-        double due = (double) REGIONS.size() * pushedBytes;
         String measured = format("%.0f MB, of which the pushes are %.0f MB", fromLog / 1e6, due / 1e6);
         run.demand().that("No base is read from the log again", fromLog <= FRAMING * due, measured);
     }
@@ -123,13 +132,20 @@ final class Rebuilds {
         run.faults().heal();
     }
 
+    /** Until each has served once, since a drained region is a little late for every push. */
     private static void awaitServing(Run run, List<LocalNode> servers, int replicas) {
+        Set<String> served = new HashSet<>();
         long deadlineMs = run.nowMs() + PATIENCE_MS;
-        while (replicas(run, servers).filter(ReplicaReport::getServing).count() < replicas) {
+        while (served.size() < replicas) {
             if (run.nowMs() > deadlineMs) {
                 throw new IllegalStateException("The servers were not rebuilt in " + PATIENCE_MS / 1000 + " s");
             }
             run.sleep(POLL_MS * servers.size());
+            for (LocalNode server : servers) {
+                replicas(run, List.of(server))
+                        .filter(ReplicaReport::getServing)
+                        .forEach(it -> served.add(server.name() + " " + it.getDatasetId() + " " + it.getPartition()));
+            }
         }
     }
 
