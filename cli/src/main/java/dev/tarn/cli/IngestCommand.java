@@ -53,10 +53,15 @@ final class IngestCommand extends Subcommand {
     @Option(names = "--once", description = "Stop after the messages that the topic has now.")
     boolean once;
 
+    @Option(
+            names = "--from-beginning",
+            description = "Without offsets, read the whole topic even into a dataset that has streamed writes.")
+    boolean fromBeginning;
+
     @Override
     void run() throws IOException {
         Schema schema = avro == null ? null : Schemas.parse(Files.readString(avro));
-        Ingest.Options options = new Ingest.Options(topic, consumerSettings(), schema, skipBad, once);
+        Ingest.Options options = new Ingest.Options(topic, consumerSettings(), schema, skipBad, once, fromBeginning);
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
         // Stopping between batches spares the next run its wait.

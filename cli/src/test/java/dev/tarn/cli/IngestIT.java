@@ -80,6 +80,17 @@ class IngestIT {
         await().atMost(PATIENCE)
                 .untilAsserted(() ->
                         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':2,'n':2}", "{'id':4,'n':5}"));
+
+        String withoutOffsets = Files.writeString(dir.resolve("consumer.properties"), "group.id=forgotten")
+                .toString();
+        assertThat(cluster.run(ingest(name, "--once", "--consumer-config", withoutOffsets))
+                        .stderr())
+                .contains("has no offsets", "--from-beginning");
+        assertThat(cluster.tarn(ingest(
+                                name, "--once", "--skip-bad", "--from-beginning", "--consumer-config", withoutOffsets))
+                        .get("messages")
+                        .asInt())
+                .isEqualTo(5);
     }
 
     @Test

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -47,13 +49,15 @@ public final class Ingest {
      * @param avroSchema the schema of the values; null for JSON
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
      * @param once whether to stop after the messages that are there at the start
+     * @param fromBeginning whether a group without offsets may replay the topic over writes that the dataset has
      */
     public record Options(
             String topic,
             Map<String, String> consumer,
             @Nullable Schema avroSchema,
             boolean skipBad,
-            boolean once) {}
+            boolean once,
+            boolean fromBeginning) {}
 
     /** Messages read, of which some were skipped, and writes saved. Of a key's messages in a batch, one is written. */
     public record Counts(long messages, long skipped, long writes) {}
@@ -62,7 +66,7 @@ public final class Ingest {
     private final Options options;
     private final SchemaPlan schemas;
     private final Dataset dataset;
-    private MessageDecoder decoder;
+    private final MessageDecoder decoder;
     private long messages;
     private long skipped;
 
@@ -82,6 +86,7 @@ public final class Ingest {
         try (Consumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             Map<TopicPartition, Long> ends = consumer.endOffsets(partitions(consumer));
+            refuseUnaskedReplay(consumer, ends.keySet());
             TopicFeed feed = new TopicFeed(consumer, options.topic, new DatasetSink());
             while (!stop.getAsBoolean()) {
                 try {
@@ -103,6 +108,19 @@ public final class Ingest {
                     ? known
                     : new TarnException(
                             ErrorCode.UNAVAILABLE, "Can't read topic " + options.topic + ": " + cause.getMessage(), e);
+        }
+    }
+
+    /** Kafka forgets an idle group's offsets, after a week by default, and the next run then looks like a first one. */
+    private void refuseUnaskedReplay(Consumer<byte[], byte[]> consumer, Set<TopicPartition> partitions) {
+        if (dataset.getStreamed()
+                && !options.fromBeginning
+                && consumer.committed(partitions).values().stream().allMatch(Objects::isNull)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    dataset.getSpec().getName() + " has streamed writes, but the consumer group has no offsets in "
+                            + options.topic + ": it is new to the topic, or they have expired. Old messages would"
+                            + " overwrite newer values, and expired ones be missed. To go ahead, add --from-beginning");
         }
     }
 
@@ -149,7 +167,7 @@ public final class Ingest {
 
         private @Nullable Change decodeWithNewestSchemas(ConsumerRecord<byte[], byte[]> message) {
             Dataset now = States.requireDataset(client.admin().state(), name(), dataset.getId());
-            decoder = new MessageDecoder(DatasetCodec.of(now), options.avroSchema);
+            decoder.use(DatasetCodec.of(now));
             try {
                 return decoder.decode(message.key(), message.value());
             } catch (TarnException e) {

@@ -11,6 +11,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * otherwise from the message's key, as text. A dataset of bytes takes both as they are.
  */
 final class MessageDecoder {
-    private final DatasetCodec codec;
     private final @Nullable GenericDatumReader<GenericRecord> avro;
+    private DatasetCodec codec;
+
+    /** A message's key has been seen to differ from its row's, as it does in quotes or in an envelope. */
+    private boolean keysDiffer;
 
     /** A put, or without a value a delete. */
     record Change(byte[] key, byte @Nullable [] value) {
@@ -45,8 +49,17 @@ final class MessageDecoder {
         this.avro = avroSchema == null ? null : new GenericDatumReader<>(avroSchema);
     }
 
+    void use(DatasetCodec newer) {
+        codec = newer;
+    }
+
     Change decode(byte @Nullable [] messageKey, byte @Nullable [] value) {
         if (value == null) {
+            if (keysDiffer) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "the delete would miss its row, since this topic's message keys are not the key columns' text");
+            }
             return new Change(key(messageKey), null);
         }
         if (codec.isBytes()) {
@@ -64,7 +77,20 @@ final class MessageDecoder {
     }
 
     private byte[] key(byte @Nullable [] messageKey, Predicate<String> valueHas, Supplier<byte[]> fromValue) {
-        return codec.schemas().keyColumns().stream().allMatch(valueHas) ? fromValue.get() : key(messageKey);
+        if (!codec.schemas().keyColumns().stream().allMatch(valueHas)) {
+            return key(messageKey);
+        }
+        byte[] key = fromValue.get();
+        keysDiffer = keysDiffer || (messageKey != null && namesAnother(messageKey, key));
+        return key;
+    }
+
+    private boolean namesAnother(byte[] messageKey, byte[] key) {
+        try {
+            return !Arrays.equals(messageKey, key) && !Arrays.equals(key(messageKey), key);
+        } catch (TarnException noKeyAtAll) {
+            return true;
+        }
     }
 
     private byte[] key(byte @Nullable [] messageKey) {
