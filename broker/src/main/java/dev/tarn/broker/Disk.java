@@ -30,10 +30,17 @@ final class Disk {
         this.witnessed = new ConcurrentHashMap<>(stamp.getWitnessedMap());
     }
 
-    /** Writes nothing. Refuses a directory that belongs to another node. */
+    /** Writes nothing. Refuses a directory that belongs to another node or program. */
     static Disk open(String clusterId, NodeConfig node, KafkaFiles kafka) throws IOException {
-        StampFile file = new StampFile(Path.of(node.dir(), "stamp"));
+        Path path = Path.of(node.dir(), "stamp");
+        StampFile file = new StampFile(path);
         Optional<DiskStamp> stored = file.read();
+        if (!Files.exists(path) && kafka.isForeign()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    kafka.dir() + " holds files that are not this cluster's, and would be erased. Give " + node.name()
+                            + " a directory of its own");
+        }
         if (stored.isEmpty()) {
             DiskStamp.Builder blank = DiskStamp.newBuilder()
                     .setClusterId(clusterId)

@@ -57,7 +57,22 @@ final class KafkaFiles {
     }
 
     boolean isFormatted() {
-        return Files.exists(dir().resolve("meta.properties"));
+        return Files.exists(identityFile());
+    }
+
+    /** Whether the directory has content that doesn't name this cluster. */
+    boolean isForeign() throws IOException {
+        if (isFormatted()) {
+            return !kafkaClusterId()
+                    .equals(Utils.loadProps(identityFile().toString()).getProperty("cluster.id"));
+        }
+        try (Stream<Path> files = Files.exists(dir()) ? Files.list(dir()) : Stream.empty()) {
+            return files.findAny().isPresent();
+        }
+    }
+
+    private Path identityFile() {
+        return dir().resolve("meta.properties");
     }
 
     /** Erases the directory. Without founders it gets a new id, under which the node has no vote until it is given one. */

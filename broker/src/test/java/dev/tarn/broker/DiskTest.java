@@ -71,6 +71,15 @@ class DiskTest {
     }
 
     @Test
+    void aKafkaFolderOfSomeoneElsesIsRefusedAndNotErased() throws IOException {
+        Files.delete(stamp);
+        Path identity = Files.writeString(stamp.resolveSibling("kafka/meta.properties"), "cluster.id=theirs");
+        assertThatThrownBy(this::open).hasMessageContaining("would be erased");
+        Files.delete(identity);
+        assertThatThrownBy(this::open).hasMessageContaining("would be erased");
+    }
+
+    @Test
     void aMetadataLogThatEndsTooEarlyIsLost() throws IOException {
         disk.update(next -> next.setMetadataEnd(5));
         assertThat(open().stamp().getPhase()).isEqualTo(DiskPhase.DISK_LOST);

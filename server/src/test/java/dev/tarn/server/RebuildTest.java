@@ -237,6 +237,13 @@ class RebuildTest {
     }
 
     @Test
+    void aNewServerErasesNothingThatItFinds(@TempDir Path dir) throws IOException {
+        Path theirs = Files.createDirectories(dir.resolve("trash/theirs"));
+        assertThatThrownBy(() -> ServerDisk.open(dir, "test", "b")).hasMessageContaining("would be erased");
+        assertThat(theirs).exists();
+    }
+
+    @Test
     void aDirectoryBelongsToOneProcessOfOneNodeOfOneCluster() {
         Path dir = Path.of(b.node.dir());
         assertThatThrownBy(() -> ServerDisk.open(dir, "test", "b")).hasMessageContaining("Another server");

@@ -85,6 +85,11 @@ public final class ServerDisk implements AutoCloseable {
     private void claim(String owner) throws IOException {
         Path file = dir.resolve("owner");
         if (!Files.exists(file)) {
+            if (Files.exists(trash())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        trash() + " is not Tarn's, and would be erased. Give this server a directory of its own");
+            }
             replace(file, (owner + "\n").getBytes(UTF_8));
         }
         String found = new String(Files.readAllBytes(file), UTF_8).strip();
