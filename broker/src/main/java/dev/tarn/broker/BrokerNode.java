@@ -20,6 +20,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -40,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A log node: Kafka, run inside this process once the {@link Guard} has admitted its disk. */
-public final class BrokerNode implements AutoCloseable {
+public final class BrokerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -112,6 +113,7 @@ public final class BrokerNode implements AutoCloseable {
     }
 
     /** Whether the node has caught up on every partition since it started, and votes if it is meant to. */
+    @Override
     public boolean ready() {
         return ready;
     }

@@ -7,6 +7,12 @@ import dev.tarn.client.TarnClient;
 abstract class AdminCommand extends Subcommand {
     abstract void run(Admin admin) throws Exception;
 
+    final void printDrained(String kind, String name, boolean drained) {
+        print(
+                Output.object().put(kind, name).put("drained", drained),
+                (drained ? "Drained " : "Restored ") + name + ".");
+    }
+
     @Override
     final void run() throws Exception {
         try (TarnClient client = connect()) {

@@ -8,11 +8,11 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
 /** Runs one node of the cluster file in the foreground, until a signal stops it. */
 abstract class NodeCommand extends Subcommand {
     private final Role role;
+    private final Starter starter;
 
     // Optional only so that `tarn server drain NODE` parses.
     @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's name in the cluster file.")
@@ -33,13 +34,14 @@ abstract class NodeCommand extends Subcommand {
     @Mixin
     Exposure exposure = new Exposure();
 
-    NodeCommand(Role role) {
+    NodeCommand(Role role, Starter starter) {
         this.role = role;
+        this.starter = starter;
     }
 
-    record Started(AutoCloseable node, BooleanSupplier ready) {}
-
-    abstract Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics);
+    interface Starter {
+        RunningNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics);
+    }
 
     @Override
     final void run() throws IOException, InterruptedException {
@@ -51,8 +53,8 @@ abstract class NodeCommand extends Subcommand {
         log.info("Starting {} on {}", node.name(), node.address());
         ClusterConfig cluster = cluster().asNode(node.name());
         try (MonitoringServer monitoring = new MonitoringServer(node, cluster.security())) {
-            Started started = start(cluster, node, monitoring.registry());
-            monitoring.setReadiness(started.ready());
+            RunningNode started = starter.start(cluster, node, monitoring.registry());
+            monitoring.setReadiness(started::ready);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
             Thread.currentThread().join();
         }
@@ -69,12 +71,12 @@ abstract class NodeCommand extends Subcommand {
         return node;
     }
 
-    private static void stop(Started started, MonitoringServer monitoring, Logger log) {
+    private static void stop(RunningNode started, MonitoringServer monitoring, Logger log) {
         monitoring.setReadiness(() -> false);
         try {
-            started.node().close();
+            started.close();
             log.info("Stopped");
-        } catch (Exception e) {
+        } catch (RuntimeException e) {
             log.error("Did not stop cleanly", e);
         }
     }
@@ -97,26 +99,14 @@ abstract class NodeCommand extends Subcommand {
     @Command(name = "log", description = "Run a log node: a Kafka broker.")
     static final class Log extends NodeCommand {
         Log() {
-            super(Role.LOG);
-        }
-
-        @Override
-        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-            BrokerNode broker = BrokerNode.start(cluster, node, metrics);
-            return new Started(broker, broker::ready);
+            super(Role.LOG, BrokerNode::start);
         }
     }
 
     @Command(name = "controller", description = "Run a controller.")
     static final class Controller extends NodeCommand {
         Controller() {
-            super(Role.CONTROLLER);
-        }
-
-        @Override
-        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-            ControllerNode controller = ControllerNode.start(cluster, node, metrics);
-            return new Started(controller, controller::ready);
+            super(Role.CONTROLLER, ControllerNode::start);
         }
     }
 
@@ -126,26 +116,14 @@ abstract class NodeCommand extends Subcommand {
             subcommands = {ServerChange.Drain.class, ServerChange.Restore.class, ServerChange.Remove.class})
     static final class Server extends NodeCommand {
         Server() {
-            super(Role.SERVER);
-        }
-
-        @Override
-        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-            ServerNode server = ServerNode.start(cluster, node, metrics);
-            return new Started(server, server::ready);
+            super(Role.SERVER, ServerNode::start);
         }
     }
 
     @Command(name = "gateway", description = "Run an HTTP and Redis gateway.")
     static final class Gateway extends NodeCommand {
         Gateway() {
-            super(Role.GATEWAY);
-        }
-
-        @Override
-        Started start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-            GatewayNode gateway = GatewayNode.start(cluster, node, metrics);
-            return new Started(gateway, gateway::ready);
+            super(Role.GATEWAY, GatewayNode::start);
         }
     }
 }

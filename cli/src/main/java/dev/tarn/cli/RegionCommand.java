@@ -18,9 +18,7 @@ final class RegionCommand {
 
         void setDrained(Admin admin, boolean drained) {
             await(admin.setRegionDrained(target, drained));
-            print(
-                    Output.object().put("region", target).put("drained", drained),
-                    (drained ? "Drained " : "Restored ") + target + ".");
+            printDrained("region", target, drained);
         }
     }
 

@@ -15,9 +15,7 @@ abstract class ServerChange extends AdminCommand {
 
     final void setDrained(Admin admin, boolean drained) {
         await(admin.setServerDrained(server, drained));
-        print(
-                Output.object().put("server", server).put("drained", drained),
-                (drained ? "Drained " : "Restored ") + server + ".");
+        printDrained("server", server, drained);
     }
 
     @Command(name = "drain", description = "Move clients away from a server.")

@@ -10,13 +10,14 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A controller on real threads and sockets. It keeps nothing on disk. */
-public final class ControllerNode implements AutoCloseable {
+public final class ControllerNode implements RunningNode {
     private final ThreadLoop loop;
     private final KafkaLog log;
     private final KafkaLogAdmin admin;
@@ -60,6 +61,7 @@ public final class ControllerNode implements AutoCloseable {
         }
     }
 
+    @Override
     public boolean ready() {
         return controller.ready();
     }

@@ -4,12 +4,13 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.net.Tls;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
-public final class GatewayNode implements AutoCloseable {
+public final class GatewayNode implements RunningNode {
     private final TarnClient client;
     private final Listeners listeners;
 
@@ -30,6 +31,7 @@ public final class GatewayNode implements AutoCloseable {
         }
     }
 
+    @Override
     public boolean ready() {
         return client.ready();
     }

@@ -9,6 +9,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Resources;
@@ -20,7 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** A server on real threads and sockets. */
-public final class ServerNode implements AutoCloseable {
+public final class ServerNode implements RunningNode {
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
 
@@ -91,6 +92,7 @@ public final class ServerNode implements AutoCloseable {
     }
 
     /** Whether the cluster knows this server, and all of its replicas serve. */
+    @Override
     public boolean ready() {
         return core.ready();
     }

@@ -1,0 +1,10 @@
+package dev.tarn.protocol.runtime;
+
+/** A node of any role that has been started in this process. */
+public interface RunningNode extends AutoCloseable {
+    /** Whether it can do its role's work now. */
+    boolean ready();
+
+    @Override
+    void close();
+}
