@@ -75,7 +75,9 @@ public final class BrokerNode implements RunningNode {
         }
         peers = new Peers(layout, node, transport);
         ticker = new Ticker(
-                disk, peers, () -> kafka().map(EmbeddedKafka::metadataEnd).orElse(0L));
+                disk,
+                tick -> peers.tell(tick, this::heardFrom),
+                () -> kafka().map(EmbeddedKafka::metadataEnd).orElse(0L));
         starter = Thread.ofPlatform().name("tarn-log-start").unstarted(this::joinOrHalt);
     }
 
@@ -200,11 +202,18 @@ public final class BrokerNode implements RunningNode {
         CompareDisks request = call.getCompareDisks();
         NodeConfig caller = cluster.node(request.getNode());
         DiskReport.Builder report = disk.report(caller.name(), request.getTick());
+        kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
         if (request.getStarting()) {
             describe(caller).ifPresent(report::setMetadata);
         }
         return CompletableFuture.completedFuture(
                 Reply.newBuilder().setDiskReport(report).build());
+    }
+
+    private void heardFrom(NodeConfig voter, DiskReport report) {
+        if (serving && report.hasLeadsEpoch()) {
+            kafka().ifPresent(running -> running.followLeader(KafkaLayout.brokerId(voter), report.getLeadsEpoch()));
+        }
     }
 
     private Optional<BrokerMetadata> describe(NodeConfig broker) {

@@ -28,7 +28,7 @@ final class BrokerSettings {
         BrokerSettings builder = new BrokerSettings();
         builder.identity(layout, node, dataDir);
         builder.durability(layout);
-        builder.failover();
+        builder.failover(Math.max(0, layout.voters().indexOf(node)));
         builder.throughput();
         builder.security(security);
         return KafkaConfig.fromProps(builder.settings, false);
@@ -73,7 +73,7 @@ final class BrokerSettings {
         set("message.max.bytes", KafkaLayout.MAX_BATCH_BYTES);
     }
 
-    private void failover() {
+    private void failover(int rank) {
         set("broker.session.timeout.ms", 3000);
         set("broker.heartbeat.interval.ms", 500);
         // Matters only when a link fails between two live brokers. Any less, and busy followers drop out of sync.
@@ -82,7 +82,9 @@ final class BrokerSettings {
         // A broker keeps sending new topics and changes of the in-sync set to a silent quorum leader for this long.
         set("controller.socket.timeout.ms", 2000);
         set("replica.fetch.backoff.ms", 100);
-        set("controller.quorum.fetch.timeout.ms", 1500);
+        // Voters hear from the leader at the same moments. With one timeout they would stand together, and split the
+        // vote.
+        set("controller.quorum.fetch.timeout.ms", 1500 + 200 * rank);
         set("controller.quorum.election.timeout.ms", 750);
         set("controller.quorum.election.backoff.max.ms", 500);
         set("controller.quorum.request.timeout.ms", 1000);

@@ -18,11 +18,20 @@ import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.raft.Endpoints;
+import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.raft.RaftRequest;
+import org.apache.kafka.raft.RaftUtil;
+import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +44,7 @@ final class EmbeddedKafka implements AutoCloseable {
 
     private final int id;
     private final Uuid directoryId;
+    private final SharedServer shared;
     private final BrokerServer broker;
     private final @Nullable ControllerServer voter;
     private volatile boolean voterStarted;
@@ -46,7 +56,7 @@ final class EmbeddedKafka implements AutoCloseable {
                 .getFirst()
                 .directoryId()
                 .orElseThrow();
-        SharedServer shared = new SharedServer(
+        shared = new SharedServer(
                 config,
                 stored._1(),
                 Time.SYSTEM,
@@ -77,6 +87,38 @@ final class EmbeddedKafka implements AutoCloseable {
     /** Returns once the broker has registered and serves. */
     void startBroker() {
         broker.startup();
+    }
+
+    /** The epoch in which this node leads the quorum, if it does. */
+    Optional<Integer> leadsEpoch() {
+        return raft().filter(_ -> voterStarted)
+                .map(KafkaRaftClient::leaderAndEpoch)
+                .filter(current -> current.isLeader(id))
+                .map(LeaderAndEpoch::epoch);
+    }
+
+    /**
+     * Gives a broker without a vote the announcement that a new leader sends only to voters. On its own it would ask the
+     * silent old leader and a random voter in turn, and could be fenced, though healthy, before it hit a live one.
+     */
+    void followLeader(int leaderId, int epoch) {
+        raft().filter(raft -> voter == null && raft.leaderAndEpoch().epoch() < epoch)
+                .ifPresent(raft -> raft.handle(new RaftRequest.Inbound(
+                        ListenerName.normalised(BrokerSettings.QUORUM_LISTENER),
+                        0,
+                        BeginQuorumEpochRequestData.HIGHEST_SUPPORTED_VERSION,
+                        RaftUtil.singletonBeginQuorumEpochRequest(
+                                Topic.CLUSTER_METADATA_TOPIC_PARTITION,
+                                shared.clusterId(),
+                                epoch,
+                                leaderId,
+                                Endpoints.empty(),
+                                ReplicaKey.of(id, directoryId)),
+                        Time.SYSTEM.milliseconds())));
+    }
+
+    private Optional<KafkaRaftClient<?>> raft() {
+        return Optional.ofNullable(shared.raftManager()).map(manager -> manager.client());
     }
 
     /** The committed metadata, on a voter that has caught up with the quorum since it started. */

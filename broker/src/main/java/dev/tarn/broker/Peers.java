@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** Calls to the guards of the other log nodes. */
 final class Peers {
@@ -25,9 +26,14 @@ final class Peers {
         this.transport = transport;
     }
 
-    /** Doesn't wait for the voters to hear it. */
-    void tell(long tick) {
-        call(layout.voters(), CompareDisks.newBuilder().setTick(tick));
+    /** Doesn't wait for the voters to hear it. Their replies go to the listener. */
+    void tell(long tick, BiConsumer<NodeConfig, DiskReport> listener) {
+        call(layout.voters(), CompareDisks.newBuilder().setTick(tick))
+                .forEach((voter, reply) -> reply.thenAccept(report -> {
+                    if (report != null) {
+                        listener.accept(voter, report);
+                    }
+                }));
     }
 
     /** The reports of those that answer in time. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,15 +18,15 @@ final class Ticker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final Disk disk;
-    private final Peers peers;
+    private final LongConsumer tellVoters;
     private final LongSupplier metadataEnd;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-tick").daemon().factory());
     private boolean failing;
 
-    Ticker(Disk disk, Peers peers, LongSupplier metadataEnd) {
+    Ticker(Disk disk, LongConsumer tellVoters, LongSupplier metadataEnd) {
         this.disk = disk;
-        this.peers = peers;
+        this.tellVoters = tellVoters;
         this.metadataEnd = metadataEnd;
     }
 
@@ -38,7 +39,7 @@ final class Ticker implements AutoCloseable {
             if (disk.isRunning()) {
                 disk.update(stamp -> stamp.setTick(stamp.getTick() + 1)
                         .setMetadataEnd(Math.max(stamp.getMetadataEnd(), metadataEnd.getAsLong())));
-                peers.tell(disk.stamp().getTick());
+                tellVoters.accept(disk.stamp().getTick());
             } else {
                 // A node that waits is still a witness for the others.
                 disk.update(stamp -> stamp);

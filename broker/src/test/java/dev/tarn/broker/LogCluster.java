@@ -35,7 +35,7 @@ final class LogCluster implements AutoCloseable {
 
     private static final int FIRST_PORT = 12400;
     private static final int LAST_PORT = 12950;
-    private static final int PORTS_PER_CLUSTER = 25;
+    private static final int PORTS_PER_CLUSTER = 40;
 
     final ClusterConfig config;
     private final ServerSocket portLock;

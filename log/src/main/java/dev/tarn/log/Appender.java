@@ -46,10 +46,13 @@ final class Appender implements AutoCloseable {
     // Only the thread touches these.
     private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
     private @Nullable Producer<byte[], byte[]> producer;
+    private final StallWatch stalls;
+    private RetryCount retries = RetryCount.UNKNOWN;
 
     Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers) {
         this.lane = lane;
         this.producers = producers;
+        stalls = new StallWatch(lane);
         pacer = lane == Lane.BULK && !Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                 ? new Pacer()
                 : null;
@@ -76,6 +79,9 @@ final class Appender implements AutoCloseable {
                 lineUpArrivals();
                 lines.values().forEach(this::send);
                 lines.values().removeIf(Queue::isEmpty);
+                if (producer != null) {
+                    stalls.check(producer);
+                }
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
@@ -106,6 +112,7 @@ final class Appender implements AutoCloseable {
             Exception refusal = offer(append);
             if (refusal == null) {
                 waitingBytes.addAndGet(-append.bytes());
+                stalls.sent(append.record.topic(), append.result);
                 pace(append);
             } else if (refusal instanceof AuthenticationException) {
                 refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
@@ -144,8 +151,10 @@ final class Appender implements AutoCloseable {
         try {
             if (producer == null) {
                 producer = producers.get();
+                retries = RetryCount.of(producer);
             }
             append.refusal = null;
+            append.retriesBefore = retries.mark();
             producer.send(append.record, append);
             return append.refusal;
         } catch (KafkaException | IllegalStateException broken) {
@@ -198,6 +207,8 @@ final class Appender implements AutoCloseable {
         final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
         final long arrivalNanos = System.nanoTime();
 
+        RetryCount.Mark retriesBefore = RetryCount.UNKNOWN.mark();
+
         @Nullable
         Exception refusal;
 
@@ -218,7 +229,8 @@ final class Appender implements AutoCloseable {
             if (Thread.currentThread() == thread) {
                 // The producer calls back inside send() only when it has not queued the record.
                 refusal = failure;
-            } else if (failure instanceof AuthorizationException) {
+            } else if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
+                // Had it been retried, an attempt from before the right was withdrawn might have been saved.
                 result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
