@@ -88,7 +88,7 @@ groups:
       - alert: TarnReadsShed
         expr: |
           sum by (region) (rate(tarn_read_shed_total[2m]))
-          / sum by (region) (rate(tarn_read_latency_seconds_count[2m])) > 0.01
+          / sum by (region) (rate(tarn_read_requests_total[2m])) > 0.01
         for: 5m
         labels: {promise: served, severity: ticket}
         annotations:

@@ -47,6 +47,11 @@ final class Gate implements CallHandler, GetService {
         gets.serve(request, exchange);
     }
 
+    @Override
+    public void flush() {
+        gets.flush();
+    }
+
     private Caller caller() {
         Keys keys = keyring.keys();
         if (caller == null || !keys.equals(identifiedWith)) {

@@ -40,6 +40,7 @@ final class ServedConnection extends Frames.Reader {
     private final boolean seated;
     private final GatheredReplies gathered = new GatheredReplies();
     private volatile long lastUsedNanos = System.nanoTime();
+    private long arrivalNanos;
     private boolean greeted;
     private boolean reading;
     private @Nullable Future<?> stallTimer;
@@ -51,6 +52,12 @@ final class ServedConnection extends Frames.Reader {
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
         seated = capacity.seats().take(channel, () -> lastUsedNanos);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        arrivalNanos = System.nanoTime();
+        super.channelRead(context, bytes);
     }
 
     @Override
@@ -76,7 +83,7 @@ final class ServedConnection extends Frames.Reader {
             switch (type) {
                 case Frames.GET -> {
                     // A connection's first request always passes, so that busy ones can't starve a quiet one.
-                    if (Shedder.ofThisLoop().admit(context.executor(), System.nanoTime()) || first) {
+                    if (Shedder.ofThisLoop().admit(context.executor(), arrivalNanos) || first) {
                         gets.serve(body, exchange);
                     } else {
                         exchange.send(SHED);
@@ -104,11 +111,12 @@ final class ServedConnection extends Frames.Reader {
     public void channelReadComplete(ChannelHandlerContext context) {
         // The decoder's own version would go on reading from a peer that doesn't read its replies.
         discardSomeReadBytes();
+        gets.flush();
         reading = false;
         gathered.flush(context);
         share.setPartialBytes(actualReadableBytes());
         if (greeted) {
-            lastUsedNanos = System.nanoTime();
+            lastUsedNanos = arrivalNanos;
         }
     }
 
@@ -132,6 +140,7 @@ final class ServedConnection extends Frames.Reader {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         setStalled(context, false);
+        gets.flush();
         gathered.flush(context);
     }
 

@@ -20,24 +20,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The feed's threads get a lower priority, which spreads their bursts out. The optimising compiler runs only while
  * nothing else wants to, so that a read displaces it at once. That alone would leave a busy server in slow code for
- * ever, so while the compiler has work, reads pause briefly for it every millisecond.
+ * ever, so while the compiler is starved, reads pause briefly for it every millisecond.
  */
 final class LoneCore implements GetService {
     private static final Pattern FEED_THREAD = Pattern.compile("tarn-(server|live|log|caller)|kafka-");
     private static final int FEED_NICE = 7;
     private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+    private static final long STARVED_NANOS = WATCH_PERIOD.toNanos() / 100;
     private static final int WATCHES_PER_SCAN = 20;
     private static final long READS_TURN_NANOS = 1_000_000;
     private static final long COMPILER_TURN_NANOS = 150_000;
 
     private final GetService reads;
-    private volatile boolean compilerHasWork;
+    private volatile boolean compilerIsStarved;
     /** A lone core has one network thread, and only that touches this. */
     private long turnStartNanos;
 
     // Only the watcher touches these.
     private final Set<Path> known = new HashSet<>();
     private @Nullable Path compiler;
+    private boolean compilerHasWork;
+    private long compilerRanNanos;
 
     private LoneCore(GetService reads) {
         this.reads = reads;
@@ -55,11 +58,16 @@ final class LoneCore implements GetService {
 
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
-        if (compilerHasWork && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
+        if (compilerIsStarved && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
             LockSupport.parkNanos(COMPILER_TURN_NANOS);
             turnStartNanos = System.nanoTime();
         }
         reads.serve(request, exchange);
+    }
+
+    @Override
+    public void flush() {
+        reads.flush();
     }
 
     private void watch() {
@@ -68,13 +76,22 @@ final class LoneCore implements GetService {
                 if (round % WATCHES_PER_SCAN == 0) {
                     rankNewThreads();
                 }
-                compilerHasWork = compiler != null
-                        && Files.readString(compiler.resolve("stat")).contains(") R ");
+                compilerIsStarved = compiler != null && isStarved(compiler);
             } catch (IOException _) {
                 // A thread ended meanwhile.
             }
             Uninterruptibles.sleepUninterruptibly(WATCH_PERIOD);
         }
+    }
+
+    /** Pauses would tip a nearly full server over, so they start only once it has no idle time left to give. */
+    private boolean isStarved(Path thread) throws IOException {
+        boolean hadWork = compilerHasWork;
+        long ranBefore = compilerRanNanos;
+        compilerHasWork = Files.readString(thread.resolve("stat")).contains(") R ");
+        String times = Files.readString(thread.resolve("schedstat"));
+        compilerRanNanos = Long.parseLong(times, 0, times.indexOf(' '), 10);
+        return hadWork && compilerHasWork && (compilerIsStarved || compilerRanNanos - ranBefore < STARVED_NANOS);
     }
 
     private void rankNewThreads() throws IOException {

@@ -158,6 +158,18 @@ final class TestServer implements Transport {
     }
 
     private CompletableFuture<GetReply> serve(GetRequest get) {
+        return serveTogether(List.of(get)).getFirst();
+    }
+
+    /** As if they had arrived in one packet. */
+    List<CompletableFuture<GetReply>> serveTogether(List<GetRequest> gets) {
+        List<CompletableFuture<GetReply>> replies =
+                gets.stream().map(this::hand).toList();
+        process().reads().flush();
+        return replies;
+    }
+
+    private CompletableFuture<GetReply> hand(GetRequest get) {
         ByteBuf request = Unpooled.buffer();
         RequestCodec.write(get, request);
         CompletableFuture<GetReply> reply = new CompletableFuture<>();

@@ -120,6 +120,7 @@ final class SimServer extends SimNode {
                 reply.completeExceptionally(failure);
             }
         });
+        life().reads().flush();
         return reply;
     }
 

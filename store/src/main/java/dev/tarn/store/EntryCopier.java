@@ -25,25 +25,34 @@ public final class EntryCopier {
         this.batch = batch;
     }
 
-    /**
-     * Copies the entries one after another, in the order of their keys, and returns their size.
-     *
-     * @param target with room for all the batch's located bytes
-     * @param mark values that start with this unsigned byte are left out
-     */
-    public int copy(MemorySegment target, int mark) {
+    /** Decides which of the located batch's entries can be copied. */
+    public void choose() {
         chooseAll();
         try {
             leaveOutOtherThanPuts();
+            Mapping.raisePendingFault();
+        } catch (IllegalStateException | InternalError _) {
+            Arrays.fill(sizes, 0, batch.count(), 0);
+        }
+    }
+
+    /**
+     * Copies the entries of the keys {@code [first, end)} one after another, and returns their size.
+     *
+     * @param target with room for all their located bytes
+     * @param mark values that start with this unsigned byte are left out
+     */
+    public int copy(int first, int end, MemorySegment target, int mark) {
+        try {
             if (mark != NO_MARK) {
-                leaveOutMarked((byte) mark);
+                leaveOutMarked(first, end, (byte) mark);
             }
-            int copied = copyChosen(target);
+            int copied = copyChosen(first, end, target);
             Mapping.raisePendingFault();
             return copied;
         } catch (IllegalStateException | InternalError _) {
             // A file was closed or cut short. What the target held before might pass for the missing entry.
-            Arrays.fill(sizes, 0, batch.count(), 0);
+            Arrays.fill(sizes, first, end, 0);
             return 0;
         }
     }
@@ -86,8 +95,8 @@ public final class EntryCopier {
         }
     }
 
-    private void leaveOutMarked(byte mark) {
-        for (int key = 0; key < batch.count(); key++) {
+    private void leaveOutMarked(int first, int end, byte mark) {
+        for (int key = first; key < end; key++) {
             Probe probe = batch.probe(key);
             int valueStart = headerSizes[key] + probe.keyLength;
             if (valueStart < sizes[key]
@@ -97,9 +106,9 @@ public final class EntryCopier {
         }
     }
 
-    private int copyChosen(MemorySegment target) {
+    private int copyChosen(int first, int end, MemorySegment target) {
         int copied = 0;
-        for (int key = 0; key < batch.count(); key++) {
+        for (int key = first; key < end; key++) {
             int size = sizes[key];
             if (size > 0) {
                 Probe probe = batch.probe(key);

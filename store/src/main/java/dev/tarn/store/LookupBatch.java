@@ -173,13 +173,18 @@ public final class LookupBatch {
         return probes[key].size;
     }
 
-    /** The sum for all keys. */
-    public long locatedBytes() {
+    /** The sum for the keys {@code [first, end)}. */
+    public long locatedBytes(int first, int end) {
         long bytes = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = first; i < end; i++) {
             bytes += probes[i].size;
         }
         return bytes;
+    }
+
+    /** Gives up a located key, so that nothing touches its entry. */
+    public void drop(int key) {
+        probes[key].end(Stop.CLOSED);
     }
 
     /** Whether a located key can be read without the disk. Costs a system call. */

@@ -144,10 +144,10 @@ public final class Savings {
 
     /** The server's counts cover the window's warm-up too, at the same rate. */
     private void measure(String name, Workload workload, Target target) {
-        double messages = -Meters.sum(server, "tarn_read_latency_seconds_count");
+        double messages = -Meters.sum(server, "tarn_read_requests_total");
         double bytes = -Meters.sum(server, "tarn_read_bytes_total");
         WindowReport window = load(workload, target);
-        messages += Meters.sum(server, "tarn_read_latency_seconds_count");
+        messages += Meters.sum(server, "tarn_read_requests_total");
         bytes += Meters.sum(server, "tarn_read_bytes_total");
         double reads = workload.readsPerSecond() * (workload.warmupSeconds() + workload.seconds());
         Row row = new Row(

@@ -8,6 +8,9 @@ public interface GetService {
     /** Must not block. The request's buffer is valid only during the call. */
     void serve(ByteBuf request, Exchange exchange);
 
+    /** Call it on the same thread once no more requests are at hand. Until then small ones may be held for company. */
+    default void flush() {}
+
     /** Takes one reply or one failure, from any thread. */
     interface Exchange {
         /** A direct buffer with room for this many bytes after its writer index. Reply with it, or release it. */

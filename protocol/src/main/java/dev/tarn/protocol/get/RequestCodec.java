@@ -63,6 +63,11 @@ public final class RequestCodec {
         return in.readableBytes() < Long.BYTES ? 0 : in.getLong(in.readerIndex());
     }
 
+    /** Likewise. */
+    public static boolean hasView(ByteBuf in) {
+        return in.readableBytes() >= HEADER_BYTES && in.getInt(in.readerIndex() + HEADER_BYTES - Integer.BYTES) != 0;
+    }
+
     /** Reads a request, whose parts the other methods then give. Leaves the buffer's indexes as they are. */
     public void read(ByteBuf in) {
         int length = in.readableBytes();
@@ -86,8 +91,9 @@ public final class RequestCodec {
         version = body.getLong();
         waitMs = body.getInt();
         asStored = body.get() != 0;
-        count = body.getInt();
-        Limits.check("The number of keys", Integer.toUnsignedLong(count), Limits.KEYS_PER_REQUEST);
+        int keys = body.getInt();
+        Limits.check("The number of keys", Integer.toUnsignedLong(keys), Limits.KEYS_PER_REQUEST);
+        count = keys;
         int viewLength = body.getInt();
         view = viewLength == 0 ? null : decodeView(in.slice().slice(HEADER_BYTES, viewLength));
         body.position(HEADER_BYTES + viewLength);
@@ -107,6 +113,11 @@ public final class RequestCodec {
             Limits.check("A key's size in bytes", keyLengths[i], Limits.KEY_BYTES);
             body.position(keyOffsets[i] + keyLengths[i]);
         }
+    }
+
+    /** The request's bytes, to read again later. */
+    public ByteBuf copy() {
+        return Unpooled.copiedBuffer(body.array(), 0, body.limit());
     }
 
     public long datasetId() {

@@ -12,41 +12,44 @@ import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
-import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.EntryCopier;
-import dev.tarn.store.ExcerptReader;
-import dev.tarn.store.ExcerptTable;
 import dev.tarn.store.LookupBatch;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's work on one request after another: {@link #parse}, {@link #locate}, {@link #answer}, {@link #clear}. */
+/**
+ * One request in a {@link ReadGroup}, and reused for others: {@link #parse}, {@link #admit}, the group's look-ups,
+ * {@link #answer}, {@link #clear}.
+ */
 final class BatchRead {
     private static final Outcome[] OUTCOMES = Outcome.values();
     /** Entries go out as stored only in a reply so far below the limit that their keys and headers don't matter. */
     private static final int MAX_STORED_BYTES = Limits.REQUEST_BYTES / 2;
 
     private final Catalog catalog;
-    private final Loop loop;
     private final RequestCodec request = new RequestCodec();
     private final PartitionReads partitions = new PartitionReads();
-    private final LookupBatch lookups = new LookupBatch();
-    private final EntryCopier copier = new EntryCopier(lookups);
-    private final MathChoice math;
-    private final ExcerptReader excerpts;
+    private final ReadGroup group;
+    private final LookupBatch lookups;
+    private final EntryCopier copier;
     /** By partition, the position that would let a refused key be answered. */
     private final Map<Integer, Long> awaitedPositions = new HashMap<>();
     /** Per key, its number among the look-ups, or the complement of its refusal's ordinal. */
     private int[] slots = {};
 
+    private @Nullable Held[] replicas = {};
     private long[] hashes = {};
+    // Its keys' numbers among the look-ups.
+    private int first;
+    private int end;
     private int replyBytes;
     private long freshAsOfMs;
     /** The same for the replicas that lack what the request asks for. */
@@ -54,14 +57,17 @@ final class BatchRead {
 
     private @Nullable DatasetView dataset;
 
-    BatchRead(Catalog catalog, Loop loop, ExcerptTable excerptTable, MathChoice math) {
-        this.math = math;
+    private @Nullable Exchange exchange;
+
+    BatchRead(Catalog catalog, ReadGroup group) {
         this.catalog = catalog;
-        this.loop = loop;
-        excerpts = new ExcerptReader(lookups, excerptTable);
+        this.group = group;
+        lookups = group.lookups;
+        copier = group.copier;
     }
 
-    void parse(ByteBuf encoded) {
+    void parse(ByteBuf encoded, Exchange replyTo) {
+        exchange = replyTo;
         request.read(encoded);
         DatasetView found = catalog.dataset(request.datasetId());
         if (found == null) {
@@ -70,8 +76,8 @@ final class BatchRead {
         dataset = found;
     }
 
-    /** Decides which keys can be answered here, and finds them in the indexes. */
-    void locate() {
+    /** Decides which keys can be answered here, and adds them to the look-ups. */
+    void admit() {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
@@ -80,19 +86,21 @@ final class BatchRead {
                 : behindFreshAsOfMs;
         if (slots.length < request.count()) {
             slots = new int[request.count()];
+            replicas = new Held[request.count()];
             hashes = new long[request.count()];
         }
         for (int key = 0; key < request.count(); key++) {
             hashes[key] = KeyHash.of(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
         }
+        first = lookups.count();
         for (int key = 0; key < request.count(); key++) {
             slots[key] = admit(key);
         }
-        lookups.locate();
+        end = lookups.count();
     }
 
     private int admit(int key) {
-        Held held = heldFor(key);
+        Held held = partitions.find(source(), KeyHash.partition(hashes[key], source().partitions()), request.version());
         if (held == null) {
             return refused(partitions.refusal());
         }
@@ -100,6 +108,7 @@ final class BatchRead {
         if (held.state().position() < needed) {
             return refuseAsBehind(held, needed);
         }
+        replicas[key] = held;
         freshAsOfMs = Math.min(freshAsOfMs, held.freshAsOfMs());
         return lookups.add(
                 request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
@@ -125,10 +134,22 @@ final class BatchRead {
         return new WaitingReads.Goal(request.datasetId(), request.version(), Map.copyOf(awaitedPositions));
     }
 
+    boolean needsDisk(Residency residency, long nowMs) {
+        return residency.needsDisk(lookups, first, end, nowMs);
+    }
+
+    /** Leaves the group's look-ups, to be answered later from the request that is returned. */
+    ByteBuf withdraw() {
+        for (int slot = first; slot < end; slot++) {
+            lookups.drop(slot);
+        }
+        return request.copy();
+    }
+
     /** Starts all the disk reads at once, so that they overlap. Returns how many. */
     int startLoading() {
         int started = 0;
-        for (int slot = 0; slot < located(); slot++) {
+        for (int slot = first; slot < end; slot++) {
             if (!lookups.isResident(slot)) {
                 lookups.startLoading(slot);
                 started++;
@@ -137,12 +158,17 @@ final class BatchRead {
         return started;
     }
 
-    /** The whole reply, which the caller must send. */
-    ByteBuf answer(Exchange exchange) {
-        ViewRead view = prepareValues();
-        int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(), Limits.REQUEST_BYTES) : 0;
-        ByteBuf out = exchange.allocate(
-                ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes);
+    /**
+     * The whole reply, which the caller must send.
+     *
+     * @param nowMs any time since the request arrived. The client counts the lag from when it sent that
+     */
+    ByteBuf answer(long nowMs) {
+        View wanted = request.view();
+        ViewRead view = wanted == null ? null : group.prepareView(source(), wanted);
+        int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(first, end), Limits.REQUEST_BYTES) : 0;
+        ByteBuf out = exchange()
+                .allocate(ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes);
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
@@ -150,9 +176,8 @@ final class BatchRead {
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
             replyBytes = out.writerIndex() - start;
-            // Last, so that the lag covers any time spent above.
             ReplyCodec.writeHeader(
-                    out.writerIndex(start), source().currentVersion(), lagMs(), request.count(), storedBytes);
+                    out.writerIndex(start), source().currentVersion(), lagMs(nowMs), request.count(), storedBytes);
             return out.writerIndex(start + replyBytes);
         } catch (RuntimeException e) {
             out.release();
@@ -160,19 +185,10 @@ final class BatchRead {
         }
     }
 
-    /** Starts bringing in what the answers will read. Null unless the request has a view. */
-    private @Nullable ViewRead prepareValues() {
-        View wanted = request.view();
-        if (wanted == null) {
-            lookups.touch();
-            return null;
-        }
-        return new ViewRead(source(), wanted, math, excerpts, located());
-    }
-
     private int copyEntries(ByteBuf out, int room) {
         int mark = source().codec().isBytes() ? EntryCopier.NO_MARK : UpdateCodec.UNFINISHED;
-        int copied = copier.copy(MemorySegment.ofBuffer(out.internalNioBuffer(out.writerIndex(), room)), mark);
+        int copied =
+                copier.copy(first, end, MemorySegment.ofBuffer(out.internalNioBuffer(out.writerIndex(), room)), mark);
         out.writerIndex(out.writerIndex() + copied);
         return copied;
     }
@@ -186,25 +202,26 @@ final class BatchRead {
             } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
                 ReplyCodec.writeEntryHead(out, copier.copiedBytes(slot), copier.headerBytes(slot));
             } else {
-                checked.write(slot, requireNonNull(heldFor(key)));
+                checked.write(slot, requireNonNull(replicas[key]));
             }
         }
     }
 
-    private long lagMs() {
-        if (located() == 0 && !isAhead()) {
+    private long lagMs(long nowMs) {
+        if (first == end && !isAhead()) {
             return 0;
         }
         // One is added for the clock's rounding.
-        return loop.nowMs() + 1 - (located() == 0 ? behindFreshAsOfMs : freshAsOfMs);
+        return Math.max(0, nowMs + 1 - (first == end ? behindFreshAsOfMs : freshAsOfMs));
     }
 
     /** Lets go of the stores. */
     void clear() {
-        lookups.clear();
+        Arrays.fill(replicas, 0, Math.min(replicas.length, request.count()), null);
         partitions.clear();
         awaitedPositions.clear();
         dataset = null;
+        exchange = null;
     }
 
     Dataset dataset() {
@@ -223,19 +240,15 @@ final class BatchRead {
         return request.waitMs();
     }
 
-    LookupBatch lookups() {
-        return lookups;
+    boolean hasView() {
+        return request.view() != null;
     }
 
-    int located() {
-        return lookups.count();
+    Exchange exchange() {
+        return requireNonNull(exchange);
     }
 
     private DatasetView source() {
         return requireNonNull(dataset);
-    }
-
-    private @Nullable Held heldFor(int key) {
-        return partitions.find(source(), KeyHash.partition(hashes[key], source().partitions()), request.version());
     }
 }

@@ -19,15 +19,19 @@ final class PartitionReads {
     record Held(
             int partition, Replica replica, HeldVersion version, StreamState state, long freshAsOfMs, Source source) {}
 
+    private static final int RECENT = 128;
+
     private final List<Held> held = new ArrayList<>();
-    private @Nullable Held[] byPartition = {};
+    /** By the partition's last bits. Two that collide are merely looked at again. */
+    private final @Nullable Held[] recent = new Held[RECENT];
+
     private Outcome refusal = Outcome.NOT_SERVING;
 
     /** Null if this server can't read the partition at that version; {@link #refusal} then says why. */
     @Nullable
     Held find(DatasetView dataset, int partition, long version) {
-        Held known = partition < byPartition.length ? byPartition[partition] : null;
-        return known != null ? known : open(dataset, partition, version);
+        Held known = recent[partition & (RECENT - 1)];
+        return known != null && known.partition == partition ? known : open(dataset, partition, version);
     }
 
     Outcome refusal() {
@@ -37,7 +41,7 @@ final class PartitionReads {
     /** Lets go of the stores. */
     void clear() {
         for (int i = 0; i < held.size(); i++) {
-            byPartition[held.get(i).partition] = null;
+            recent[held.get(i).partition & (RECENT - 1)] = null;
         }
         held.clear();
     }
@@ -60,11 +64,7 @@ final class PartitionReads {
         }
         Source source = new Source(replica.stream(), version.base(), version.cut());
         Held opened = new Held(partition, replica, version, state, freshAsOfMs, source);
-        if (byPartition.length < dataset.partitions()) {
-            // Only a request's first partition can get here, so there is nothing to carry over.
-            byPartition = new Held[dataset.partitions()];
-        }
-        byPartition[partition] = opened;
+        recent[partition & (RECENT - 1)] = opened;
         held.add(opened);
         return opened;
     }

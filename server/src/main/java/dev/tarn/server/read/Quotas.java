@@ -3,6 +3,7 @@ package dev.tarn.server.read;
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Quota;
+import dev.tarn.protocol.runtime.Loop;
 import java.util.Map;
 
 /**
@@ -18,8 +19,8 @@ final class Quotas {
             .<Long, Debt>build()
             .asMap();
 
-    boolean admit(Dataset dataset, long nowMs) {
-        return !isLimited(dataset.getQuota()) || debtOf(dataset).isSmall(nowMs);
+    boolean admit(Dataset dataset, Loop clock) {
+        return !isLimited(dataset.getQuota()) || debtOf(dataset).isSmall(clock.nowMs());
     }
 
     void charge(Dataset dataset, int keys, int bytes) {

@@ -17,6 +17,7 @@ final class ReadMeters {
     final Counter coldKeys;
 
     private final Clock clock;
+    private final Counter requests;
     private final Counter keys;
     private final Counter bytes;
     private final Timer latency;
@@ -24,6 +25,7 @@ final class ReadMeters {
 
     ReadMeters(MeterRegistry registry) {
         clock = registry.config().clock();
+        requests = registry.counter("tarn.read.requests");
         keys = registry.counter("tarn.read.keys");
         bytes = registry.counter("tarn.read.bytes");
         shed = registry.counter("tarn.read.shed");
@@ -49,10 +51,12 @@ final class ReadMeters {
         return clock.monotonicTime();
     }
 
-    void record(int keyCount, int byteCount, long startNanos) {
+    /** For requests that were answered together, and took one time. */
+    void record(int requestCount, int keyCount, long byteCount, long startNanos) {
         long nanos = nanoTime() - startNanos;
+        requests.increment(requestCount);
         keys.increment(keyCount);
-        bytes.increment(byteCount);
+        bytes.increment((double) byteCount);
         latency.record(nanos, TimeUnit.NANOSECONDS);
         recentMicros.recordLong(nanos / 1000);
     }

@@ -8,12 +8,12 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.store.ExcerptTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Answers batch-gets. Nearly all are answered on the network thread that received them. One that must wait, for a
@@ -34,7 +34,8 @@ public final class ReadService implements GetService {
     private final Residency residency = new Residency();
     private final ExcerptTable excerptTable = new ExcerptTable();
     private final WaitingReads waiting;
-    private final FastThreadLocal<BatchRead> reads;
+    private final FastThreadLocal<ReadGroup> groups;
+    private final FastThreadLocal<ReadGroup> asideGroups;
     private final AtomicLong asideBytes = new AtomicLong();
 
     public ReadService(Catalog catalog, Loop loop, MeterRegistry registry) {
@@ -52,10 +53,15 @@ public final class ReadService implements GetService {
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
-        reads = new FastThreadLocal<>() {
+        groups = perThread(() -> new ReadGroup(catalog, excerptTable, math));
+        asideGroups = perThread(() -> new ReadGroup(catalog, excerptTable, math));
+    }
+
+    private static FastThreadLocal<ReadGroup> perThread(Supplier<ReadGroup> create) {
+        return new FastThreadLocal<>() {
             @Override
-            protected BatchRead initialValue() {
-                return new BatchRead(catalog, loop, excerptTable, math);
+            protected ReadGroup initialValue() {
+                return create.get();
             }
         };
     }
@@ -67,37 +73,101 @@ public final class ReadService implements GetService {
 
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
-        long startNanos = meters.nanoTime();
-        long nowMs = loop.nowMs();
-        BatchRead read = reads.get();
-        try {
-            read.parse(request);
-            if (!quotas.admit(read.dataset(), nowMs)) {
-                throw shed("The dataset is over its read quota");
-            }
-            read.locate();
-            if (read.isAhead() && read.waitMs() > 0) {
-                Aside aside = new Aside(request, exchange);
-                long waitMs = Math.min(read.waitMs(), MAX_WAIT_MS);
-                waiting.add(read.awaited(), waitMs, () -> aside.answer(meters.nanoTime()));
-            } else if (residency.needsDisk(read.lookups(), read.located(), nowMs)) {
-                meters.cold.increment();
-                new Aside(request, exchange).answer(startNanos);
-            } else {
-                answer(read, exchange, startNanos);
-            }
-        } catch (TarnException e) {
-            exchange.fail(e);
-        } finally {
-            read.clear();
+        ReadGroup group = groups.get();
+        boolean alone = !ReadGroup.takesCompany(request);
+        if (alone) {
+            flush();
+        }
+        if (group.size() == 0) {
+            group.startNanos = meters.nanoTime();
+        }
+        join(group, request, exchange);
+        if (alone || group.isFull()) {
+            flush();
         }
     }
 
-    private void answer(BatchRead read, Exchange exchange, long startNanos) {
-        ByteBuf reply = read.answer(exchange);
-        quotas.charge(read.dataset(), read.keys(), read.replyBytes());
-        meters.record(read.keys(), read.replyBytes(), startNanos);
-        exchange.reply(reply);
+    private void join(ReadGroup group, ByteBuf request, Exchange exchange) {
+        BatchRead read = group.add();
+        try {
+            read.parse(request, exchange);
+            if (!quotas.admit(read.dataset(), loop)) {
+                throw shed("The dataset is over its read quota");
+            }
+            read.admit();
+        } catch (RuntimeException e) {
+            group.remove(group.size() - 1);
+            exchange.fail(TarnException.from(e));
+        }
+    }
+
+    @Override
+    public void flush() {
+        ReadGroup group = groups.get();
+        try {
+            if (group.size() > 0) {
+                long nowMs = loop.nowMs();
+                group.lookups.locate();
+                for (int member = group.size() - 1; member >= 0; member--) {
+                    if (setAside(group.get(member), group.startNanos, nowMs)) {
+                        group.remove(member);
+                    }
+                }
+                answer(group, nowMs);
+            }
+        } finally {
+            group.clear();
+        }
+    }
+
+    /** False if the read can be answered now. */
+    private boolean setAside(BatchRead read, long startNanos, long nowMs) {
+        try {
+            if (read.isAhead() && read.waitMs() > 0) {
+                Aside aside = new Aside(read);
+                waiting.add(
+                        read.awaited(), Math.min(read.waitMs(), MAX_WAIT_MS), () -> aside.answer(meters.nanoTime()));
+            } else if (read.needsDisk(residency, nowMs)) {
+                meters.cold.increment();
+                new Aside(read).answer(startNanos);
+            } else {
+                return false;
+            }
+        } catch (TarnException e) {
+            read.exchange().fail(e);
+        }
+        return true;
+    }
+
+    private void answer(ReadGroup group, long nowMs) {
+        group.prepareEntries();
+        int requests = 0;
+        int keys = 0;
+        long bytes = 0;
+        for (int member = 0; member < group.size(); member++) {
+            BatchRead read = group.get(member);
+            if (reply(read, nowMs)) {
+                requests++;
+                keys += read.keys();
+                bytes += read.replyBytes();
+            }
+        }
+        if (requests > 0) {
+            meters.record(requests, keys, bytes, group.startNanos);
+        }
+    }
+
+    /** False if the read failed. */
+    private boolean reply(BatchRead read, long nowMs) {
+        try {
+            ByteBuf reply = read.answer(nowMs);
+            quotas.charge(read.dataset(), read.keys(), read.replyBytes());
+            read.exchange().reply(reply);
+            return true;
+        } catch (RuntimeException e) {
+            read.exchange().fail(TarnException.from(e));
+            return false;
+        }
     }
 
     private TarnException shed(String cause) {
@@ -111,28 +181,31 @@ public final class ReadService implements GetService {
         private final Exchange exchange;
         private final long charge;
 
-        Aside(ByteBuf original, Exchange exchange) {
-            charge = (long) original.readableBytes() + ASIDE_OVERHEAD_BYTES;
+        Aside(BatchRead read) {
+            request = read.withdraw();
+            exchange = read.exchange();
+            charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
             if (asideBytes.getAndAdd(charge) > MAX_ASIDE_BYTES) {
                 asideBytes.addAndGet(-charge);
                 throw shed("Too many reads are waiting");
             }
-            this.request = Unpooled.copiedBuffer(original);
-            this.exchange = exchange;
         }
 
         void answer(long startNanos) {
             mayBlock.execute(() -> {
-                BatchRead read = reads.get();
+                ReadGroup group = asideGroups.get();
+                group.startNanos = startNanos;
                 try {
-                    read.parse(request);
-                    read.locate();
+                    BatchRead read = group.add();
+                    read.parse(request, exchange);
+                    read.admit();
+                    group.lookups.locate();
                     meters.coldKeys.increment(read.startLoading());
-                    ReadService.this.answer(read, exchange, startNanos);
+                    ReadService.this.answer(group, loop.nowMs());
                 } catch (RuntimeException e) {
                     exchange.fail(TarnException.from(e));
                 } finally {
-                    read.clear();
+                    group.clear();
                     asideBytes.addAndGet(-charge);
                 }
             });

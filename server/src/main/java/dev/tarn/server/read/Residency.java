@@ -12,15 +12,15 @@ final class Residency {
     private volatile long lastSampleMs = Long.MIN_VALUE;
     private volatile long waryUntilMs = Long.MIN_VALUE;
 
-    boolean needsDisk(LookupBatch lookups, int count, long nowMs) {
+    boolean needsDisk(LookupBatch lookups, int first, int end, long nowMs) {
         boolean cold = false;
         if (nowMs < waryUntilMs) {
-            for (int slot = 0; slot < count && !cold; slot++) {
+            for (int slot = first; slot < end && !cold; slot++) {
                 cold = !lookups.isResident(slot);
             }
-        } else if (nowMs != lastSampleMs && count > 0) {
+        } else if (nowMs != lastSampleMs && first < end) {
             lastSampleMs = nowMs;
-            cold = !lookups.isResident(Math.floorMod(nowMs, count));
+            cold = !lookups.isResident(first + Math.floorMod(nowMs, end - first));
         }
         if (cold) {
             waryUntilMs = nowMs + WARY_MS;
