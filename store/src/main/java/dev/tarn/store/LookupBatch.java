@@ -4,6 +4,9 @@ import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #clear}, {@link #add} each key, {@link #run}, then {@link #read} each. Every stage is a tight loop over all
  * keys, so that their cache misses overlap. A stream position that was seen before {@code run} holds for the answers.
  *
- * <p>To keep cold reads off an event loop, call {@link #locate} in place of {@code run}: it touches only indexes. Then
- * read the keys that are {@link #isResident resident}, and {@link #startLoading} the others for another thread.
+ * <p>To keep cold reads off an event loop, {@link #locate(Care) locate} the keys warily in place of {@code run}. Then
+ * read those that are {@link #isResident resident}, and leave the others to a thread that may wait.
  */
 public final class LookupBatch {
     public enum Result {
@@ -28,6 +31,16 @@ public final class LookupBatch {
         CLOSED
     }
 
+    /** What to do about keys that are not in memory. */
+    public enum Care {
+        /** Nothing: touching one waits for the disk, page by page. */
+        TRUSTING,
+        /** Never wait. Only the keys that are then {@link #isResident resident} may be read. */
+        WARY,
+        /** Wait until all keys are in memory. */
+        LOADING
+    }
+
     /** Past this much of an entry, the processor's own prefetcher has caught on. */
     static final int TOUCH_BYTES = 1100;
     /** More would push the first ones out of the cache again. */
@@ -38,6 +51,8 @@ public final class LookupBatch {
     private final Prefetcher prefetcher = new Prefetcher();
     private Probe[] probes = {};
     private int count;
+    private Care care = Care.TRUSTING;
+    private int loadedKeys;
     // The numbers of the keys to search for in each store.
     private int[] forStream = {};
     private int[] forBase = {};
@@ -98,6 +113,33 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
+        locate(Care.TRUSTING);
+    }
+
+    public void locate(Care care) {
+        this.care = care;
+        search();
+        if (care == Care.LOADING) {
+            load(probe -> probe.stop == Stop.COLD_INDEX);
+            for (int i = 0; i < count; i++) {
+                if (probes[i].stop == Stop.COLD_INDEX) {
+                    start(probes[i]);
+                }
+            }
+            loadedKeys = load(Probe::atEntry);
+        }
+    }
+
+    public Care care() {
+        return care;
+    }
+
+    /** How many keys' entries were read from the disk, if they were located with {@link Care#LOADING}. */
+    public int loadedKeys() {
+        return loadedKeys;
+    }
+
+    private void search() {
         sortByFilter();
         try {
             searchStream();
@@ -147,7 +189,11 @@ public final class LookupBatch {
             }
         }
         for (int i = 0; i < baseKeys; i++) {
-            probes[forBase[i]].startInBase();
+            if (care == Care.TRUSTING) {
+                probes[forBase[i]].startInBase();
+            } else {
+                probes[forBase[i]].startInBaseIfResident();
+            }
         }
     }
 
@@ -189,20 +235,22 @@ public final class LookupBatch {
 
     /** Whether a located key can be read without the disk. Costs a system call. */
     public boolean isResident(int key) {
-        Probe probe = probes[key];
         try {
-            return !probe.atEntry() || probe.mapping().isResident(probe.position, probe.size);
+            return probes[key].stop != Stop.COLD_INDEX && probes[key].isResident();
         } catch (IllegalStateException _) {
             return false;
         }
     }
 
-    /** Starts one disk read for a located key's whole entry, where reading it cold would take one for each page. */
-    public void startLoading(int key) {
-        Probe probe = probes[key];
-        if (probe.atEntry()) {
-            probe.mapping().startLoading(probe.position, probe.size);
-        }
+    /** Brings in what the keys read next, with one disk read each, all at once. Returns how many keys were cold. */
+    private int load(Predicate<Probe> concerned) {
+        List<Probe> cold = IntStream.range(0, count)
+                .filter(key -> concerned.test(probes[key]) && !isResident(key))
+                .mapToObj(key -> probes[key])
+                .toList();
+        cold.forEach(probe -> probe.mapping().startLoading(probe.position, probe.nextBytes()));
+        cold.forEach(probe -> probe.mapping().awaitLoading(probe.position, probe.nextBytes()));
+        return cold.size();
     }
 
     /**
@@ -232,7 +280,7 @@ public final class LookupBatch {
         }
         return switch (probe.stop) {
             case ABSENT -> Result.ABSENT;
-            case CLOSED -> Result.CLOSED;
+            case CLOSED, COLD_INDEX -> Result.CLOSED;
             default -> Result.CORRUPT;
         };
     }
@@ -259,14 +307,14 @@ public final class LookupBatch {
         return streamOffset;
     }
 
-    /** A new batch that has located just this key, in a base and not in the stream. */
+    /** A new batch that has located just this key, with the same care, in a base and not in the stream. */
     public LookupBatch inBaseAlone(int key, @Nullable Base base) {
         Probe probe = probes[key];
         LookupBatch alone = new LookupBatch();
         // No stream entry reaches this cut.
         alone.add(
                 probe.keyBytes(), probe.keyStart, probe.keyLength, probe.hash(), probe.stream(), base, Long.MAX_VALUE);
-        alone.locate();
+        alone.locate(care);
         return alone;
     }
 

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 final class Mapping implements AutoCloseable {
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
+    private static final int MADV_POPULATE_READ = 22;
     private static final int MADV_COLLAPSE = 25;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     /** A multiple of every page size in use. */
@@ -86,6 +87,14 @@ final class Mapping implements AutoCloseable {
     /** Has the kernel read a range in one go, and doesn't wait for it. */
     void startLoading(long position, long length) {
         advise(position, length, MADV_WILLNEED);
+    }
+
+    /**
+     * Waits until a range is in memory and mapped, on Linux from 5.14 on. It waits in native code: a page fault in Java
+     * code would keep the whole JVM from a safepoint, and so stall all reads at the next collection.
+     */
+    void awaitLoading(long position, long length) {
+        advise(position, length, MADV_POPULATE_READ);
     }
 
     /** Reads the first bytes into memory and maps their pages. */

@@ -11,8 +11,13 @@ final class Probe {
         BASE_ENTRY,
         ABSENT,
         CORRUPT,
-        CLOSED
+        CLOSED,
+        /** The walk would go on in a part of the base's index that is not in memory. */
+        COLD_INDEX
     }
+
+    /** Longer walks through a base's index are rare, and few of those cross into another page. */
+    private static final int USUAL_WALK_BYTES = 8 * BaseSlots.SLOT_BYTES;
 
     int keyStart;
     int keyLength;
@@ -124,6 +129,31 @@ final class Probe {
         } else {
             searchBase(base, base.slots().home(hash));
         }
+    }
+
+    /** The same, but it ends at COLD_INDEX rather than wait for the disk. */
+    void startInBaseIfResident() {
+        SealedBase base = source().base;
+        if (base != null) {
+            mapping = base.index();
+            position = base.slotPosition(base.slots().home(hash));
+            end(Stop.COLD_INDEX);
+        }
+        if (base == null || isResident()) {
+            startInBase();
+        }
+    }
+
+    /** Whether the bytes at which the walk has stopped are in memory, if there are any. */
+    boolean isResident() {
+        return nextBytes() == 0 || mapping().isResident(position, nextBytes());
+    }
+
+    /** How much of the mapping the walk reads next, from its position on. */
+    long nextBytes() {
+        return stop == Stop.COLD_INDEX
+                ? Math.min(USUAL_WALK_BYTES, mapping().memory().byteSize() - position)
+                : size;
     }
 
     /** Goes on after an entry that was another key's, or below the cut. */

@@ -190,13 +190,12 @@ class BaseTest {
     void aBaseDeletedUnderALookupReadsAsClosed() {
         Base base = sealedBase(dir.resolve("base"), 2);
         LookupBatch batch = batch(stream, base, 0, 2);
-        batch.locate();
-        batch.startLoading(0);
+        batch.locate(LookupBatch.Care.LOADING);
         assertThat(batch.isResident(0)).isTrue();
         assertThat(batch.locatedBytes(0)).isEqualTo(21);
         base.delete();
         batch.touch();
-        batch.startLoading(0);
+        assertThat(batch.isResident(0)).isFalse();
         assertThat(answer(batch, 0)).isEqualTo(CLOSED);
         assertThat(read(stream, base, 0, 3)).containsOnly(CLOSED);
         assertThat(dir.resolve("base")).doesNotExist();

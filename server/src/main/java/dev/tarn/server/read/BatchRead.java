@@ -146,18 +146,6 @@ final class BatchRead {
         return request.copy();
     }
 
-    /** Starts all the disk reads at once, so that they overlap. Returns how many. */
-    int startLoading() {
-        int started = 0;
-        for (int slot = first; slot < end; slot++) {
-            if (!lookups.isResident(slot)) {
-                lookups.startLoading(slot);
-                started++;
-            }
-        }
-        return started;
-    }
-
     /**
      * The whole reply, which the caller must send.
      *

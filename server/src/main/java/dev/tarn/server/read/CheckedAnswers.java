@@ -8,6 +8,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Composed;
 import dev.tarn.store.LookupBatch;
+import dev.tarn.store.LookupBatch.Care;
 import dev.tarn.store.LookupBatch.Result;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -71,6 +72,9 @@ final class CheckedAnswers {
         byte[] baseValue = null;
         if (composed.needsBase(cut)) {
             LookupBatch base = lookups.inBaseAlone(lookup, held.version().base());
+            if (base.care() == Care.WARY && !base.isResident(0)) {
+                throw new NeedsDisk();
+            }
             Result result = base.read(0);
             if (result != Result.FOUND && result != Result.ABSENT) {
                 refuse(held, result);

@@ -6,6 +6,7 @@ import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.store.ExcerptTable;
+import dev.tarn.store.LookupBatch.Care;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -107,7 +108,7 @@ public final class ReadService implements GetService {
         try {
             if (group.size() > 0) {
                 long nowMs = loop.nowMs();
-                group.lookups.locate();
+                group.lookups.locate(residency.care());
                 for (int member = group.size() - 1; member >= 0; member--) {
                     if (setAside(group.get(member), group.startNanos, nowMs)) {
                         group.remove(member);
@@ -128,8 +129,7 @@ public final class ReadService implements GetService {
                 waiting.add(
                         read.awaited(), Math.min(read.waitMs(), MAX_WAIT_MS), () -> aside.answer(meters.nanoTime()));
             } else if (read.needsDisk(residency, nowMs)) {
-                meters.cold.increment();
-                new Aside(read).answer(startNanos);
+                leaveToDisk(read, startNanos);
             } else {
                 return false;
             }
@@ -139,6 +139,16 @@ public final class ReadService implements GetService {
         return true;
     }
 
+    private void leaveToDisk(BatchRead read, long startNanos) {
+        residency.missed();
+        meters.cold.increment();
+        try {
+            new Aside(read).answer(startNanos);
+        } catch (TarnException e) {
+            read.exchange().fail(e);
+        }
+    }
+
     private void answer(ReadGroup group, long nowMs) {
         group.prepareEntries();
         int requests = 0;
@@ -146,7 +156,7 @@ public final class ReadService implements GetService {
         long bytes = 0;
         for (int member = 0; member < group.size(); member++) {
             BatchRead read = group.get(member);
-            if (reply(read, nowMs)) {
+            if (reply(read, group.startNanos, nowMs)) {
                 requests++;
                 keys += read.keys();
                 bytes += read.replyBytes();
@@ -157,13 +167,16 @@ public final class ReadService implements GetService {
         }
     }
 
-    /** False if the read failed. */
-    private boolean reply(BatchRead read, long nowMs) {
+    /** False if the read failed, or was set aside. */
+    private boolean reply(BatchRead read, long startNanos, long nowMs) {
         try {
             ByteBuf reply = read.answer(nowMs);
             quotas.charge(read.dataset(), read.keys(), read.replyBytes());
             read.exchange().reply(reply);
             return true;
+        } catch (NeedsDisk _) {
+            leaveToDisk(read, startNanos);
+            return false;
         } catch (RuntimeException e) {
             read.exchange().fail(TarnException.from(e));
             return false;
@@ -199,8 +212,8 @@ public final class ReadService implements GetService {
                     BatchRead read = group.add();
                     read.parse(request, exchange);
                     read.admit();
-                    group.lookups.locate();
-                    meters.coldKeys.increment(read.startLoading());
+                    group.lookups.locate(Care.LOADING);
+                    meters.coldKeys.increment(group.lookups.loadedKeys());
                     ReadService.this.answer(group, loop.nowMs());
                 } catch (RuntimeException e) {
                     exchange.fail(TarnException.from(e));

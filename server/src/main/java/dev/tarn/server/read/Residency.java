@@ -1,30 +1,40 @@
 package dev.tarn.server.read;
 
 import dev.tarn.store.LookupBatch;
+import dev.tarn.store.LookupBatch.Care;
 
 /**
  * Tells whether a read would wait for the disk. Asking the kernel about a key costs several times as much as reading
- * it from memory. So while data fits in memory one key a millisecond is asked about, and only after a miss every key.
+ * it from memory. So every key is asked about from the start and after each miss, until a long run of them was in memory.
+ * From then on, only one key a millisecond is. Threads may lose each other's counts, which does no harm.
  */
 final class Residency {
-    private static final long WARY_MS = 5000;
+    private static final int KEYS_UNTIL_TRUST = 100_000;
 
     private volatile long lastSampleMs = Long.MIN_VALUE;
-    private volatile long waryUntilMs = Long.MIN_VALUE;
+    private volatile int keysUntilTrust = KEYS_UNTIL_TRUST;
 
+    /** For locating keys on a network thread. */
+    Care care() {
+        return keysUntilTrust > 0 ? Care.WARY : Care.TRUSTING;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
     boolean needsDisk(LookupBatch lookups, int first, int end, long nowMs) {
         boolean cold = false;
-        if (nowMs < waryUntilMs) {
+        if (lookups.care() == Care.WARY) {
             for (int slot = first; slot < end && !cold; slot++) {
                 cold = !lookups.isResident(slot);
             }
+            keysUntilTrust -= end - first;
         } else if (nowMs != lastSampleMs && first < end) {
             lastSampleMs = nowMs;
             cold = !lookups.isResident(first + Math.floorMod(nowMs, end - first));
         }
-        if (cold) {
-            waryUntilMs = nowMs + WARY_MS;
-        }
         return cold;
+    }
+
+    void missed() {
+        keysUntilTrust = KEYS_UNTIL_TRUST;
     }
 }
