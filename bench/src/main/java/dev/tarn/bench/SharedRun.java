@@ -52,8 +52,9 @@ public record SharedRun(
     }
 
     /** Sends the reads to the region's {@link EchoServer}s, and drops the writes. */
-    public RunResult onEcho() {
-        try (EchoTarget target = new EchoTarget(workload, cluster, region, clients)) {
+    public RunResult onEcho(int replicas) {
+        Workload.require(replicas >= 1, "There must be at least one replica");
+        try (EchoTarget target = new EchoTarget(workload, cluster, region, clients, replicas)) {
             return run(loadOn(target), List.of());
         }
     }

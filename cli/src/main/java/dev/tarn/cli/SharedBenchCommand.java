@@ -10,6 +10,7 @@ import dev.tarn.bench.SharedRun;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
@@ -93,6 +94,12 @@ abstract class SharedBenchCommand extends Subcommand {
         @Option(names = "--out", paramLabel = "FILE", required = true, description = "For `bench merge`.")
         private Path out;
 
+        @Option(
+                names = "--replicas",
+                paramLabel = "N",
+                description = "With --echo: fan out as over a dataset with so many. Default: 3.")
+        private int replicas = States.FEWEST_REPLICAS;
+
         @Option(names = "--probe", description = "Measure save-to-readable too. One machine is enough.")
         private boolean probe;
 
@@ -107,7 +114,7 @@ abstract class SharedBenchCommand extends Subcommand {
             SharedRun run = new SharedRun(workload(), cluster(), region(), clients, start, this::note);
             // A path that can't be written fails before the run.
             Files.writeString(out, "");
-            RunResult result = aim.dataset == null ? run.onEcho() : run.onDataset(aim.dataset, probe);
+            RunResult result = aim.dataset == null ? run.onEcho(replicas) : run.onDataset(aim.dataset, probe);
             result.write(out);
             report(List.of(result));
         }

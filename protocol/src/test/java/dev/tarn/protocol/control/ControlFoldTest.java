@@ -22,6 +22,7 @@ import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.Limits;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -59,6 +60,14 @@ class ControlFoldTest {
         assertThat(dataset().getVersionsList()).extracting(Version::getPushId).containsExactly(2L, 3L);
         assertThat(dataset().getTrimList()).containsExactly(20L, 20L);
         assertThatThrownBy(() -> run(begin(4, 299, 40))).hasMessageContaining("before version 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 2, Limits.REPLICAS + 1})
+    void tooFewOrTooManyReplicasAreRefused(int replicas) {
+        run(command().setSetReplicas(Limits.REPLICAS));
+        assertThatThrownBy(() -> run(command().setSetReplicas(replicas))).hasMessageContaining("3 to 21 replicas");
+        assertThat(States.replicas(dataset().getSpec())).isEqualTo(Limits.REPLICAS);
     }
 
     @Test
