@@ -40,10 +40,16 @@ final class ChaosCommand extends Subcommand {
     @Option(names = "--short", description = "Run the short forms, as the tests do.")
     private boolean brief;
 
+    @Option(names = "--servers", paramLabel = "N", description = "Server processes in each region. Default: 4.")
+    private int servers = Layout.DEFAULT_SERVERS;
+
     @Option(names = "--dir", paramLabel = "D", description = "For reports and logs. Default: a new temporary folder.")
     private @Nullable Path dir;
 
-    @Option(names = "--port", paramLabel = "P", description = "The first of 96 ports. Default: any that are free.")
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "The first of 48 ports, and 12 more for each of --servers. Default: any that are free.")
     private @Nullable Integer port;
 
     @Override
@@ -55,10 +61,12 @@ final class ChaosCommand extends Subcommand {
         if (names.isEmpty() || minutes < 1) {
             throw wrongUsage(names.isEmpty() ? "Name a scenario, or pass --list" : "--minutes must be at least 1");
         }
+        if (servers < Layout.DEFAULT_SERVERS) {
+            throw wrongUsage("--servers must be at least " + Layout.DEFAULT_SERVERS);
+        }
         List<Scenario> scenarios = checkUsage(
                 () -> names.stream().flatMap(name -> resolve(name).stream()).toList());
-        Layout layout = checkUsage(() ->
-                port == null ? Layout.onFreePorts(Layout.DEFAULT_SERVERS) : new Layout(Layout.DEFAULT_SERVERS, port));
+        Layout layout = checkUsage(() -> port == null ? Layout.onFreePorts(servers) : new Layout(servers, port));
         Path folder = dir == null ? Files.createTempDirectory("tarn-chaos") : dir.toAbsolutePath();
         note("Seed " + seed + ". Reports go to " + folder);
         try (Chaos chaos = new Chaos(new Chaos.Settings(folder, seed, brief), layout, this::note)) {

@@ -23,7 +23,7 @@ public record Layout(int serversPerRegion, int firstPort) {
     static final String HOST = "127.0.0.1";
 
     private static final int CONTROLLERS = 2;
-    private static final int MAX_SERVERS = 64;
+    private static final int MAX_SERVERS = 128;
     // Below the ports that the kernel gives to outgoing connections.
     private static final int SEARCH_FROM = 24_000;
     private static final int SEARCH_TO = 31_000;

@@ -11,6 +11,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.PushResult;
 import dev.tarn.verify.chaos.Outcome.Mark;
@@ -44,11 +45,11 @@ import org.jspecify.annotations.Nullable;
 /** One scenario on a testbed, and what its script can do. The script has a thread of its own, and may block. */
 public final class Run implements AutoCloseable {
     /** Nine replicas on a region's four servers: one server then has a replica of every partition. */
-    public static final int PARTITIONS = 3;
+    private static final int FEWEST_PARTITIONS = 3;
 
     private static final int KEYS = 10_000;
     private static final double READS_PER_SECOND = 240;
-    private static final double WRITES_PER_SECOND = 60;
+    private static final double PARTITION_WRITES_PER_SECOND = 20;
     private static final Checker.Minimum MINIMUM = new Checker.Minimum(500, 150);
     private static final long CAUGHT_UP_LAG_MS = 2_500;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -79,7 +80,7 @@ public final class Run implements AutoCloseable {
         this.progress = progress;
         random = new SplittableRandom(settings.seed() + scenario.name().hashCode());
         faults = new Faults(bed, random.split(), this::mark, demands::notRun);
-        plan = TrafficPlan.alone(scenario.name(), KEYS, READS_PER_SECOND, WRITES_PER_SECOND);
+        plan = TrafficPlan.alone(scenario.name(), KEYS, READS_PER_SECOND, partitions() * PARTITION_WRITES_PER_SECOND);
         traffic = new Traffic(plan, loop, random.split(), history);
     }
 
@@ -117,7 +118,7 @@ public final class Run implements AutoCloseable {
         faults.heal();
         REGIONS.forEach(this::connect);
         awaitHealthy(() -> CAUGHT_UP_LAG_MS);
-        await("Creating the dataset", Traffic.createDataset(anyClient(), plan.dataset(), PARTITIONS));
+        await("Creating the dataset", Traffic.createDataset(anyClient(), plan.dataset(), partitions()));
         push(REGIONS.getFirst());
         awaitHealthy(() -> CAUGHT_UP_LAG_MS);
         timeline.clear();
@@ -246,6 +247,12 @@ public final class Run implements AutoCloseable {
     public void rollBack(String region) {
         mark("Roll back");
         await("The rollback", client(region).admin().rollBack(plan.dataset()));
+    }
+
+    /** Enough for every server to hold a replica. */
+    public int partitions() {
+        return Math.max(
+                FEWEST_PARTITIONS, bed.nodes(Role.SERVER, REGIONS.getFirst()).size() / 2);
     }
 
     public Dataset dataset() {

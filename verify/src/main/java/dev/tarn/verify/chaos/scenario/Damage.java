@@ -94,7 +94,7 @@ final class Damage {
         for (byte[] record : records) {
             run.await(
                     "Appending",
-                    run.client(REGIONS.getFirst()).log().append(stream, Keys.partition(0, Run.PARTITIONS), record));
+                    run.client(REGIONS.getFirst()).log().append(stream, Keys.partition(0, run.partitions()), record));
         }
         Leaders.watchUpdates(run, "past them", 4_000);
         run.recover();

@@ -125,7 +125,7 @@ final class RandomFaults {
     }
 
     private void strikeNode(String region) {
-        int partition = run.random().nextInt(Run.PARTITIONS);
+        int partition = run.random().nextInt(run.partitions());
         List<LocalNode> server = List.of(run.any(run.line(region, partition)));
         Store stream = new Store(server.getFirst(), run.dataset().getId(), partition, 0);
         List<LocalNode> controller = List.of(run.any(run.bed().nodes(Role.CONTROLLER, region)));

@@ -2,15 +2,21 @@ package dev.tarn.verify.chaos.scenario;
 
 import static dev.tarn.local.Layout.REGIONS;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Figures;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.check.Checker;
 import dev.tarn.verify.history.Promise;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Whole regions that die, return, or are cut off. */
@@ -24,7 +30,7 @@ final class Regions {
     static void loss(Run run) {
         String lost = run.any(REGIONS);
         List<LocalNode> servers = Run.otherRegions(lost).stream()
-                .map(region -> fullestServer(run, region))
+                .flatMap(region -> oneReplicaOfEach(run, region).stream())
                 .toList();
         long lostMs = run.nowMs();
         run.loseRegion(lost);
@@ -103,7 +109,10 @@ final class Regions {
         run.sleep(forMs);
         long toMs = run.nowMs();
         run.demand()
-                .within("Writes resume", WRITES_RESUME_MS, figures -> figures.writeGapMs(fromMs, toMs, Run.PARTITIONS));
+                .within(
+                        "Writes resume",
+                        WRITES_RESUME_MS,
+                        figures -> figures.writeGapMs(fromMs, toMs, run.partitions()));
     }
 
     /** Its clients start with it, so any answer from a replica that has not caught up shows. */
@@ -127,22 +136,23 @@ final class Regions {
         return figures.in(region).between(fromMs, Long.MAX_VALUE);
     }
 
-    private static LocalNode fullestServer(Run run, String region) {
-        LocalNode fullest = run.bed().nodes(Role.SERVER, region).stream()
-                .max(Comparator.comparingLong(server -> replicas(run, server)))
-                .orElseThrow();
-        run.demand()
-                .that(
-                        "A replica of each partition dies in " + region,
-                        replicas(run, fullest) == Run.PARTITIONS,
-                        fullest.name());
-        return fullest;
-    }
-
-    private static long replicas(Run run, LocalNode server) {
-        return IntStream.range(0, Run.PARTITIONS)
-                .filter(partition ->
-                        run.line(server.config().region(), partition).contains(server))
-                .count();
+    /** Servers that between them hold every partition, and as few as may be twice. */
+    private static List<LocalNode> oneReplicaOfEach(Run run, String region) {
+        SetMultimap<LocalNode, Integer> held = LinkedHashMultimap.create();
+        IntStream.range(0, run.partitions())
+                .forEach(partition -> run.line(region, partition).forEach(server -> held.put(server, partition)));
+        List<LocalNode> chosen = new ArrayList<>();
+        Set<Integer> covered = new HashSet<>();
+        for (int partition = 0; partition < run.partitions(); partition++) {
+            if (!covered.contains(partition)) {
+                chosen.add(Collections.min(
+                        run.line(region, partition),
+                        Comparator.comparingInt((LocalNode server) -> Sets.intersection(held.get(server), covered)
+                                        .size())
+                                .thenComparingInt(server -> -held.get(server).size())));
+                covered.addAll(held.get(chosen.getLast()));
+            }
+        }
+        return chosen;
     }
 }
