@@ -5,6 +5,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -132,7 +133,7 @@ final class Membership {
                 changed = true;
             }
             changed |= judgeDrain(member, nowMs);
-            long silentMs = nowMs - Math.max(member.heardMs, watchingSinceMs);
+            long silentMs = silentMs(member, nowMs);
             if (silentMs > DOWN_AFTER_MS || member.status != Host.Status.UP) {
                 Host.Status status =
                         silentMs > GONE_AFTER_MS && nowMs > patientUntilMs ? Host.Status.GONE : Host.Status.DOWN;
@@ -170,6 +171,25 @@ final class Membership {
         return member != null && member.status == Host.Status.UP;
     }
 
+    boolean down(String server) {
+        return knows(server) && !up(server);
+    }
+
+    /** Whether a server will be found down before its next report is due, unless it sends one. */
+    boolean anyNearlyDown(long nowMs) {
+        return members.values().stream()
+                .anyMatch(member ->
+                        member.status == Host.Status.UP && silentMs(member, nowMs) > DOWN_AFTER_MS - States.REPORT_MS);
+    }
+
+    private long silentMs(Member member, long nowMs) {
+        return nowMs - Math.max(member.heardMs, watchingSinceMs);
+    }
+
+    boolean allUp() {
+        return count(Host.Status.UP) == members.size();
+    }
+
     boolean strained(String server) {
         Member member = members.get(server);
         return member != null && member.strainedMs != Freshness.NEVER;
@@ -193,7 +213,7 @@ final class Membership {
     /** @param holders the servers that have replicas; one that has been replaced is missed no more */
     Outage outage(Set<String> holders) {
         long up = count(Host.Status.UP);
-        long down = holders.stream().filter(name -> knows(name) && !up(name)).count();
+        long down = holders.stream().filter(this::down).count();
         if (up == 0 || (down > 1 && down >= up)) {
             return Outage.MAJORITY;
         }

@@ -46,6 +46,7 @@ final class RegionManager {
     private static final int SERVERS_PER_MS = 5;
 
     private static final int PLAN_BYTES_PER_MS = 256;
+
     private static final int NAMES_LOGGED = 10;
 
     private final Term term;
@@ -59,6 +60,7 @@ final class RegionManager {
     private final Pushes pushes;
     private final Janitor janitor;
     private final Census census;
+    private final Crowd crowd = new Crowd();
     private final long startedMs;
 
     private RegionProgress assessed;
@@ -123,6 +125,9 @@ final class RegionManager {
     }
 
     void take(ServerReport report) {
+        if (membership.down(report.getServer().getName())) {
+            crowd.serverReturned(loop.nowMs(), outage != Membership.Outage.SMALL);
+        }
         if (membership.take(report, loop.nowMs())) {
             factsChanged();
         } else if (assessed.getAppliedOffset() < log.feed().awaitedOffset()) {
@@ -217,8 +222,10 @@ final class RegionManager {
                 .build();
         if (!now.equals(assessed)) {
             assessed = now;
-            // If it is lost, the next heartbeat says the same.
-            term.decide(Decision.newBuilder().setProgress(now));
+            // If it is lost or left out, the next heartbeat says the same.
+            if (!crowd.returning()) {
+                term.decide(Decision.newBuilder().setProgress(now));
+            }
         }
     }
 
@@ -243,8 +250,13 @@ final class RegionManager {
             reviewSoon();
             return;
         }
-        nextPlanMs = nowMs + expectedServers.size() / SERVERS_PER_MS;
         List<Server> changed = membership.unrecorded();
+        boolean deaths = changed.stream().anyMatch(server -> !server.getUp());
+        if (crowd.stillDying(nowMs, deaths && membership.anyNearlyDown(nowMs))) {
+            reviewSoon();
+            return;
+        }
+        nextPlanMs = nowMs + expectedServers.size() / SERVERS_PER_MS;
         List<CompletableFuture<Long>> appends = new ArrayList<>();
         if (!changed.isEmpty()) {
             logLosses(changed);
@@ -253,8 +265,9 @@ final class RegionManager {
         }
         boolean starting = nowMs - startedMs < FIRST_PLACEMENT_WAIT_MS
                 && !expectedServers.stream().allMatch(membership::knows);
+        boolean returning = crowd.stillReturning(nowMs, membership.allUp());
         List<Dataset> datasets = log.state().getDatasetsMap().values().stream()
-                .filter(dataset -> !starting || dataset.containsPlacements(term.region()))
+                .filter(dataset -> !returning && (!starting || dataset.containsPlacements(term.region())))
                 .toList();
         RebuildBudget allowed = outage == Membership.Outage.SMALL ? budget : RebuildBudget.NONE;
         List<Place> places = Planner.plan(term.region(), membership.hosts(), datasets, replicas, allowed);
@@ -263,7 +276,7 @@ final class RegionManager {
             nextPlanMs += plan.getSerializedSize() / PLAN_BYTES_PER_MS;
             appends.add(term.decide(Decision.newBuilder().setPlan(plan)));
         }
-        planDue = starting;
+        planDue = starting || returning;
         if (!appends.isEmpty()) {
             planInFlight = true;
             CompletableFuture.allOf(appends.toArray(CompletableFuture[]::new)).whenComplete((_, failure) -> {

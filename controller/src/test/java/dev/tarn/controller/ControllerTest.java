@@ -233,6 +233,35 @@ class ControllerTest {
     }
 
     @Test
+    void deathsThatAreFoundOutOneAfterAnotherAreRecordedTogether() {
+        cluster.servers.get("east-s1").report();
+        cluster.paused.add("east-s1");
+        loop.runFor(300);
+        cluster.servers.get("east-s2").report();
+        cluster.paused.add("east-s2");
+        loop.runUntil(2300, () -> !cluster.state().getServersOrThrow("east-s1").getUp());
+        assertThat(cluster.state().getServersOrThrow("east-s2").getUp()).isFalse();
+    }
+
+    @Test
+    void serversThatReturnTogetherArePlacedOnceAndOneThatStaysAwayIsNotWaitedFor() {
+        List<String> crowd = List.of("east-s0", "east-s1", "east-s2", "east-s3");
+        cluster.paused.addAll(crowd);
+        loop.runFor(10_000);
+        List<Placement> before = cluster.lines("east");
+        for (String server : crowd.subList(0, 3)) {
+            cluster.paused.remove(server);
+            loop.runFor(400);
+            assertThat(cluster.state().getServersOrThrow(server).getUp()).isTrue();
+            assertThat(cluster.lines("east")).isEqualTo(before);
+        }
+        loop.runUntil(
+                1000,
+                () -> cluster.lines("east").stream()
+                        .noneMatch(line -> line.getReplicas(0).equals("east-s3")));
+    }
+
+    @Test
     void oneLostRegionDoesNotBlockAPushButTwoDo() {
         cluster.pauseRegion("west");
         cluster.paused.addAll(List.of("east-s1", "central-s2"));

@@ -82,7 +82,7 @@ final class FakeCluster implements Transport {
             own.repeat(States.REPORT_MS, this::report);
         }
 
-        private void report() {
+        void report() {
             ClusterState state = follower.state();
             ServerReport.Builder report = ServerReport.newBuilder()
                     .setServer(Server.newBuilder()

@@ -22,6 +22,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -106,9 +107,21 @@ public final class ControlBench implements AutoCloseable {
         long before = plane.state().getNextOffset();
         Stopwatch watch = Stopwatch.createStarted();
         fleet.start();
-        await("all servers to be up", () -> serversUp() > fleet.servers().size() && fleet.allHave(before));
+        Set<String> seenUp = new HashSet<>();
+        Set<String> flapped = new HashSet<>();
+        await("all servers to be up", () -> {
+            for (Server server : plane.state().getServersMap().values()) {
+                if (server.getUp()) {
+                    seenUp.add(server.getName());
+                } else if (seenUp.contains(server.getName())) {
+                    flapped.add(server.getName());
+                }
+            }
+            return serversUp() > fleet.servers().size() && fleet.allHave(before);
+        });
         note(name, seconds(watch), "s");
         note("  control records meanwhile", (double) (plane.state().getNextOffset() - before), "");
+        target("  servers wrongly taken for dead", flapped.size(), "", 0);
     }
 
     private void fill() {

@@ -11,6 +11,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.protocol.runtime.Loop;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -40,7 +41,7 @@ public final class StateFeed {
     /** Large answers get half of a 1 Gbit/s link, or a crowd that starts at once would time out and ask again. */
     private static final int BYTES_PER_MS = 64 << 10;
 
-    private static final int SNAPSHOT_REUSE_MS = 1_000;
+    private static final int SNAPSHOT_REUSE_MS = 10_000;
     private static final int BURST_MS = 1_000;
     private static final int LARGE_BYTES = 64 << 10;
 
@@ -169,6 +170,13 @@ public final class StateFeed {
         }
     }
 
+    /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */
+    void receive(ByteString snapshot) throws IOException {
+        ClusterState received = Snapshots.decode(snapshot);
+        reset(received);
+        share(new Snapshot(snapshot, received.getNextOffset()));
+    }
+
     private void remember(long offset, ControlRecord record) {
         tail.addLast(OffsetRecord.newBuilder()
                 .setOffset(offset)
@@ -253,13 +261,20 @@ public final class StateFeed {
         return reply;
     }
 
-    /** Encoding takes many milliseconds in a large cluster, so those who ask together share one. */
+    /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */
     private Snapshot snapshot() {
         if (recentSnapshot == null || recentSnapshot.nextOffset() < tailStart) {
-            recentSnapshot = new Snapshot(state.toByteString(), state.getNextOffset());
-            loop.schedule(SNAPSHOT_REUSE_MS, () -> recentSnapshot = null);
+            return share(new Snapshot(Snapshots.encode(state), state.getNextOffset()));
         }
         return recentSnapshot;
+    }
+
+    private Snapshot share(Snapshot snapshot) {
+        if (snapshot.bytes().size() > LARGE_BYTES) {
+            recentSnapshot = snapshot;
+            loop.schedule(SNAPSHOT_REUSE_MS, () -> recentSnapshot = null);
+        }
+        return snapshot;
     }
 
     private Deque<OffsetRecord> recordsFrom(long from) {

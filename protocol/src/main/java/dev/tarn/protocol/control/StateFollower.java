@@ -1,7 +1,6 @@
 package dev.tarn.protocol.control;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
@@ -14,6 +13,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -228,12 +228,12 @@ public final class StateFollower implements AutoCloseable {
     private boolean apply(StateUpdate update, long sentMs) {
         try {
             if (!update.getSnapshot().isEmpty()) {
-                feed.reset(ClusterState.parseFrom(update.getSnapshot()));
+                feed.receive(update.getSnapshot());
             }
             for (OffsetRecord record : update.getRecordsList()) {
                 feed.append(record.getOffset(), ControlRecord.parseFrom(record.getRecord()));
             }
-        } catch (InvalidProtocolBufferException e) {
+        } catch (IOException e) {
             throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);
         }
         if (!update.hasFreshMs()) {

@@ -2,15 +2,16 @@ package dev.tarn.protocol.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
-import dev.tarn.proto.Dataset;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.runtime.Loop;
+import java.io.IOException;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class StateFeedTest {
     private static final ClusterState LARGE = ControlFold.EMPTY.toBuilder()
             .setNextOffset(10)
-            .putDatasets(
-                    "d", Dataset.newBuilder().addSchemas("x".repeat(4 << 20)).build())
+            // 4 MiB that don't compress.
+            .addAllRetiredIds(new Random(1).longs(1 << 19).boxed().toList())
             .build();
 
     private long nowMs;
@@ -52,12 +53,26 @@ class StateFeedTest {
     }
 
     @Test
-    void aSharedSnapshotComesWithTheRecordsSince() throws InvalidProtocolBufferException {
+    void aSharedSnapshotComesWithTheRecordsSince() throws IOException {
         askFromNothing().join();
         feed.append(10, ControlRecord.getDefaultInstance());
         StateUpdate update = askFromNothing().join().getStateUpdate();
-        assertThat(ClusterState.parseFrom(update.getSnapshot()).getNextOffset()).isEqualTo(10);
+        assertThat(Snapshots.decode(update.getSnapshot()).getNextOffset()).isEqualTo(10);
         assertThat(update.getRecordsList()).extracting(OffsetRecord::getOffset).containsExactly(10L);
+    }
+
+    @Test
+    void aSnapshotIsCompressedAndPassedOnAsItCame() throws IOException {
+        ClusterState later = ControlFold.EMPTY.toBuilder()
+                .setNextOffset(20)
+                .addAllRetiredIds(new Random(2).longs(1 << 18, 0, 256).boxed().toList())
+                .build();
+        ByteString sent = Snapshots.encode(later);
+        assertThat(sent.size()).isLessThan(later.getSerializedSize() / 3);
+        feed.receive(sent);
+        assertThat(feed.state()).isEqualTo(later);
+        assertThat((Object) askFromNothing().join().getStateUpdate().getSnapshot())
+                .isSameAs(sent);
     }
 
     private CompletableFuture<Reply> askFromNothing() {
