@@ -37,7 +37,7 @@ final class Shape {
             Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
     /** A sign that no parser takes, or what spreadsheets, R and databases write for a missing number. */
     private static final Pattern IN_PLACE_OF_NUMBER =
-            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|\\\\N|(?i:n/?a|null|none)|#[A-Z/0]+[!?]?");
+            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|\\\\N|(?i:n/?a|null)|None|#[A-Z/0]+[!?]?");
 
     private static final int MAX_MARK_CHARS = 32;
     private static final int BIG_INTEGER_DIGITS = 38;
