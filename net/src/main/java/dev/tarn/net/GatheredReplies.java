@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatheredReplies {
     private static final int SHARED_BYTES = 32 << 10;
-    /** Replies are sent while they are still in the processor's cache. */
-    private static final int FLUSH_BYTES = 400 << 10;
+    /** Each write may have to wake the peer, which costs more than copying replies that have left the processor's cache. */
+    private static final int FLUSH_BYTES = 1 << 20;
 
     private @Nullable ByteBuf buffer;
     /** Bytes past this belong to a reply that was given up. */
