@@ -46,7 +46,7 @@ final class Balancer {
         Node lightest = layout.lightest();
         while (lightest != null && !held.isEmpty() && !admission.full()) {
             Node emptiest = lightest;
-            held.keySet().removeIf(node -> !layout.evensOut(node, emptiest));
+            held.keySet().removeIf(node -> !layout.worthCopying(node, emptiest));
             Optional<Node> fullest = held.keySet().stream().max(layout::compareLoad);
             if (fullest.isEmpty()) {
                 return;
@@ -72,7 +72,7 @@ final class Balancer {
         boolean bestSettled = false;
         for (Line line : layout.strayFirst(lines, from)) {
             Node to = line.goal.contains(from) ? layout.betterTarget(line, from) : null;
-            if (to == null) {
+            if (to == null || !layout.worthCopying(from, to)) {
                 continue;
             }
             int gain = bestTarget == null ? 1 : layout.replicasOn(bestTarget) - layout.replicasOn(to);

@@ -26,6 +26,9 @@ final class Layout {
     /** Keeps planning quick where a server has thousands of partitions. */
     private static final int LINES_COMPARED = 64;
 
+    /** How far a server's share of a dataset with more than three replicas may be from the mean. */
+    private static final double SLACK = 0.15;
+
     final Dataset dataset;
     /** How many replicas each partition should have. */
     final int copies;
@@ -182,5 +185,16 @@ final class Layout {
     boolean evensOut(Node from, Node to) {
         int gap = replicasOn(from) - replicasOn(to);
         return gap > 1 || (gap == 1 && from.replicas - to.replicas > 1);
+    }
+
+    /**
+     * Whether a move is worth a copy. When a server of a wide slice goes, its many mates can take nothing from it, and
+     * topping them all up would cost as many copies again.
+     */
+    boolean worthCopying(Node from, Node to) {
+        double mean = (double) lines.size() * Math.min(copies, targets.size()) / targets.size();
+        boolean exact = copies == States.FEWEST_REPLICAS || lines.getFirst().isNew();
+        return evensOut(from, to)
+                && (exact || replicasOn(to) < (1 - SLACK) * mean || replicasOn(from) > (1 + SLACK) * mean + 1);
     }
 }

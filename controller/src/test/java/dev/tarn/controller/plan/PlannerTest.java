@@ -72,6 +72,19 @@ class PlannerTest {
     }
 
     @Test
+    void theLossOfOneServerOfAWideSliceMovesOnlyItsReplicas() {
+        PlannedRegion region = new PlannedRegion(12, 1, 36);
+        region.setReplicas(6);
+        long held = region.settle().replicas().get("s0");
+        region.set("s0", Host.Status.GONE, false);
+        assertThat(region.settle().copies).isEqualTo(held);
+        region.addServers(1);
+        assertThat(region.settle().replicas().get("s12"))
+                .isEqualTo(region.copies)
+                .isGreaterThan(held * 8 / 10);
+    }
+
+    @Test
     void ofTooManyReplicasThoseThatServeAreKept() {
         PlannedRegion region = new PlannedRegion(6, 3, 12);
         region.setReplicas(6);
