@@ -205,6 +205,11 @@ final class Connection {
 
     private final class Replies extends Frames.Reader {
         @Override
+        boolean trustsLengths() {
+            return true;
+        }
+
+        @Override
         void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
             if (id == 0) {
                 drop(

@@ -1,5 +1,10 @@
 package dev.tarn.net;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -33,6 +38,8 @@ final class Frames {
     static final byte CALL = 2;
 
     static final byte GET = 3;
+
+    private static final int LARGE_BODY_BYTES = 64 << 10;
 
     private Frames() {}
 
@@ -76,7 +83,12 @@ final class Frames {
 
     static <T> T parse(Parser<T> parser, ByteBuf body) {
         try {
-            return parser.parseFrom(body.nioBuffer());
+            if (!(body instanceof Assembled)) {
+                return parser.parseFrom(body.nioBuffer());
+            }
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(body.array()).newCodedInput();
+            in.enableAliasing(true);
+            return parser.parseFrom(in);
         } catch (InvalidProtocolBufferException e) {
             throw new TarnException(ErrorCode.INVALID, "The message is malformed: " + e.getMessage(), e);
         }
@@ -92,8 +104,20 @@ final class Frames {
         return TarnException.remote(ErrorCode.valueOf(failure.getCode()), failure.getMessage());
     }
 
+    /** A call's body in an array of its own, which the parsed message may keep. */
+    private static final class Assembled extends UnpooledHeapByteBuf {
+        final int id;
+
+        Assembled(int id, int length) {
+            super(UnpooledByteBufAllocator.DEFAULT, length, length);
+            this.id = id;
+        }
+    }
+
     /** Hands each whole frame to a subclass in place, without a trip through the pipeline. */
     abstract static class Reader extends ByteToMessageDecoder {
+        private @Nullable Assembled assembling;
+
         /** The body is valid only during the call. */
         abstract void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body);
 
@@ -101,18 +125,42 @@ final class Frames {
             return MAX_BODY_BYTES;
         }
 
+        /** Whether a large call's stated length may claim memory before its bytes arrive, which spares three copies. */
+        boolean trustsLengths() {
+            return false;
+        }
+
         @Override
         protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-            while (in.readableBytes() >= HEADER_BYTES) {
+            while (assemble(context, in) && in.readableBytes() >= HEADER_BYTES) {
                 int start = in.readerIndex();
                 int length = in.getInt(start);
                 Limits.check("A frame's size in bytes", Integer.toUnsignedLong(length), maxBodyBytes());
+                if (length >= LARGE_BODY_BYTES && in.getByte(start + 4) == CALL && trustsLengths()) {
+                    assembling = new Assembled(in.getInt(start + 5), length);
+                    in.skipBytes(HEADER_BYTES);
+                    continue;
+                }
                 if (in.readableBytes() - HEADER_BYTES < length) {
                     return;
                 }
                 in.skipBytes(HEADER_BYTES);
                 onFrame(context, in.getByte(start + 4), in.getInt(start + 5), in.readSlice(length));
             }
+        }
+
+        /** False while a large body lacks bytes. */
+        private boolean assemble(ChannelHandlerContext context, ByteBuf in) {
+            Assembled body = assembling;
+            if (body != null) {
+                body.writeBytes(in, Math.min(in.readableBytes(), body.writableBytes()));
+                if (body.isWritable()) {
+                    return false;
+                }
+                assembling = null;
+                onFrame(context, CALL, body.id, body);
+            }
+            return true;
         }
     }
 }

@@ -108,33 +108,31 @@ public final class Base implements AutoCloseable {
         syncedBytes = size;
     }
 
-    /** The blocks from an offset on, until they pass {@code maxBytes}. With nothing new, {@code to} is {@code from}. */
+    /**
+     * The blocks from an offset on: one, and more while they seem to fit in {@code maxBytes}. With nothing new, {@code to}
+     * is {@code from}.
+     */
     public BaseFeed read(long from, int maxBytes) {
         checkOpen();
-        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(from);
+        Portion portion = new Portion(from, maxBytes);
         Arrivals known = arrivals;
-        long bytes = 0;
-        for (OffsetBlock block = known.recent(from);
-                block != null && (bytes == 0 || bytes < maxBytes);
-                block = known.recent(feed.getTo())) {
-            feed.addBlocks(block).setTo(block.getOffset() + 1);
-            bytes += Frame.HEADER_BYTES + block.getBlock().size();
+        for (OffsetBlock block = known.recent(from); block != null && !portion.full; block = known.recent(portion.to())) {
+            portion.add(block);
         }
-        if (feed.getTo() < position() && (bytes == 0 || bytes < maxBytes)) {
-            readFile(feed, bytes, maxBytes);
+        if (portion.to() < position() && !portion.full) {
+            readFile(portion);
         }
-        return feed.build();
+        return portion.feed.build();
     }
 
-    private void readFile(BaseFeed.Builder feed, long bytesSoFar, int maxBytes) {
-        try (FrameReader reader = blocks.readNear(feed.getTo())) {
+    private void readFile(Portion portion) {
+        try (FrameReader reader = blocks.readNear(portion.to())) {
             long start = reader.position();
-            for (long bytes = bytesSoFar; reader.hasNext() && (bytes == 0 || bytes < maxBytes); ) {
+            while (reader.hasNext() && !portion.full) {
                 Frame frame = reader.next();
-                if (frame.to() > feed.getTo()) {
+                if (frame.to() > portion.to()) {
                     reader.giveAwayArray();
-                    addTo(feed, frame);
-                    bytes += frame.size();
+                    portion.add(frame);
                 }
             }
             PageCache.passed(blocks.path(), start, reader.position());
@@ -297,12 +295,36 @@ public final class Base implements AutoCloseable {
         }
     }
 
-    private static void addTo(BaseFeed.Builder feed, Frame frame) {
-        feed.setTo(frame.to());
-        if (frame.payloadBytes() > 0) {
-            feed.addBlocksBuilder()
-                    .setOffset(frame.to() - 1)
-                    .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()));
+    /** What one {@link #read} returns. */
+    private static final class Portion {
+        final BaseFeed.Builder feed;
+        boolean full;
+        private long room;
+
+        Portion(long from, int maxBytes) {
+            feed = BaseFeed.newBuilder().setTo(from);
+            room = maxBytes;
+        }
+
+        long to() {
+            return feed.getTo();
+        }
+
+        void add(Frame frame) {
+            feed.setTo(frame.to());
+            if (frame.payloadBytes() > 0) {
+                add(OffsetBlock.newBuilder()
+                        .setOffset(frame.to() - 1)
+                        .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()))
+                        .build());
+            }
+        }
+
+        void add(OffsetBlock block) {
+            feed.addBlocks(block).setTo(block.getOffset() + 1);
+            int size = Frame.HEADER_BYTES + block.getBlock().size();
+            room -= size;
+            full = size > room;
         }
     }
 }
