@@ -34,6 +34,7 @@ public final class TarnClient implements AutoCloseable {
     private final Peers peers;
     private final Reader reader;
     private final Writer writer;
+    private final String region;
     private final Admin admin;
 
     private TarnClient(
@@ -48,6 +49,7 @@ public final class TarnClient implements AutoCloseable {
         this.loop = loop;
         this.log = log;
         this.closeParts = closeParts;
+        this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         peers = new Peers(region, loop, transport);
         Router router = new Router(region, peers, control.follower);
@@ -167,6 +169,10 @@ public final class TarnClient implements AutoCloseable {
 
     public Admin admin() {
         return admin;
+    }
+
+    public String region() {
+        return region;
     }
 
     /** The log, for a push. It connects on first use, and closes with the client. */

@@ -168,7 +168,7 @@ final class Commands {
         CompletableFuture<List<Long>> cut = timeMs.isPresent()
                 ? admin.offsetsAt(stream, partitions, timeMs.getAsLong() - BROKER_CLOCK_SLACK_MS)
                 : admin.endOffsets(stream, partitions);
-        return admin.create(Topic.batch(dataset.getId(), begin.getPushId()), partitions)
+        return admin.create(Topic.batch(dataset.getId(), begin.getPushId()), partitions, begin.getRegion())
                 .thenCombine(cut, (_, offsets) -> withCut.apply(offsets));
     }
 

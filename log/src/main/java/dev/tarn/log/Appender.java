@@ -41,6 +41,9 @@ final class Appender implements AutoCloseable {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final @Nullable Pacer pacer;
     private final Thread thread;
+    /** Ends the thread's wait, and is never sent. */
+    private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]));
+
     private volatile boolean closed;
 
     // Only the thread touches these.
@@ -49,13 +52,11 @@ final class Appender implements AutoCloseable {
     private final StallWatch stalls;
     private RetryCount retries = RetryCount.UNKNOWN;
 
-    Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers) {
+    Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this.lane = lane;
         this.producers = producers;
         stalls = new StallWatch(lane);
-        pacer = lane == Lane.BULK && !Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
-                ? new Pacer()
-                : null;
+        this.pacer = pacer;
         thread = Threads.daemon("tarn-log-append-" + lane, this::run);
         thread.start();
     }
@@ -99,8 +100,9 @@ final class Appender implements AutoCloseable {
         long waitMs = lines.isEmpty() ? IDLE_MS : RETRY_MS;
         Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
-            lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())
-                    .add(append);
+            if (append != wakeUp) {
+                lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>()).add(append);
+            }
         }
     }
 
@@ -199,6 +201,7 @@ final class Appender implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        arrivals.add(wakeUp);
         Threads.awaitEnd(thread);
     }
 

@@ -28,7 +28,7 @@ public final class KafkaLayout {
     public static final int SOCKET_BUFFER_BYTES = -1;
 
     private final List<List<NodeConfig>> brokersByRegion;
-    private final int regionsWithCopies;
+    private final List<String> regionsWithCopies;
     private final String prefix;
     private final Pattern names;
 
@@ -38,9 +38,9 @@ public final class KafkaLayout {
                 .filter(brokers -> !brokers.isEmpty())
                 .toList();
         regionsWithCopies = cluster.kafka() == null
-                ? brokersByRegion.size()
-                : cluster.regions().size();
-        if (regionsWithCopies == 0) {
+                ? brokersByRegion.stream().map(brokers -> brokers.get(0).region()).toList()
+                : List.copyOf(cluster.regions());
+        if (regionsWithCopies.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "The cluster has neither a log node nor a [kafka] table");
         }
         if (brokers().stream().map(KafkaLayout::brokerId).distinct().count()
@@ -70,7 +70,7 @@ public final class KafkaLayout {
 
     /** How many regions must have a record on disk before it is acknowledged. */
     public int majority() {
-        return regionsWithCopies / 2 + 1;
+        return regionsWithCopies.size() / 2 + 1;
     }
 
     public String name(Topic topic) {
@@ -98,6 +98,11 @@ public final class KafkaLayout {
         return Long.parseUnsignedLong(match.group(group), 16);
     }
 
+    /** In the order of all lists by region. */
+    List<String> regionsWithCopies() {
+        return regionsWithCopies;
+    }
+
     /** Of the cluster's own log nodes. */
     List<List<Integer>> brokerIdsByRegion() {
         return brokersByRegion.stream()
@@ -105,8 +110,8 @@ public final class KafkaLayout {
                 .toList();
     }
 
-    /** One broker of each region, the preferred leader first. Copies and leaders both go round evenly. */
-    static List<Integer> replicas(List<List<Integer>> idsByRegion, Topic topic, int partition) {
+    /** One broker of each region, the preferred leader first. Copies go round evenly, and so do leaders unless {@code leading} is the index of a region. */
+    static List<Integer> replicas(List<List<Integer>> idsByRegion, Topic topic, int partition, int leading) {
         int regions = idsByRegion.size();
         long turn = ((topic.datasetId() ^ topic.pushId()) >>> 32) + partition;
         List<Integer> replicas = new ArrayList<>();
@@ -118,7 +123,7 @@ public final class KafkaLayout {
             // Two brokers replicate all that they share through the same few connections. So a push takes other
             // pairs of brokers than the streams do, and never queues ahead of them.
             int apart = topic.kind() == Topic.Kind.BATCH ? region : 0;
-            replicas.add(brokers.get((int) ((turn + shift + apart) % brokers.size())));
+            replicas.add(region == leading ? 0 : i, brokers.get((int) ((turn + shift + apart) % brokers.size())));
         }
         return replicas;
     }

@@ -1,5 +1,7 @@
 package dev.tarn.log;
 
+import dev.tarn.protocol.config.Role;
+import java.util.HashMap;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -22,16 +24,28 @@ import org.apache.kafka.common.TopicPartition;
  * all callers share, so a callback must not block.
  */
 public final class KafkaLog implements Log {
+    /** A broker takes one request at a time from a connection, and a push's requests go to one region's brokers. */
+    private static final int FEWEST_BULK_CONNECTIONS = 4;
+
+    private static final boolean UNLIMITED = Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS));
+
     private final KafkaClients clients;
     private final String region;
     private final LoadingCache<Topic, String> names;
-    private final Map<Lane, Appender> appenders = new EnumMap<>(Lane.class);
+    private final int bulkProducers;
+    private final Pacer pacer = new Pacer();
+    private final Map<Producing, Appender> appenders = new HashMap<>();
     private final Map<Lane, List<Reader>> readers = new EnumMap<>(Lane.class);
     private boolean closed;
+
+    private record Producing(Lane lane, int number) {}
 
     public KafkaLog(ClusterConfig cluster, String region) {
         this.clients = new KafkaClients(cluster);
         this.region = region;
+        int brokers = cluster.nodes(Role.LOG, region).size();
+        int wanted = Math.min(FEWEST_BULK_CONNECTIONS, Runtime.getRuntime().availableProcessors());
+        bulkProducers = brokers == 0 ? 1 : Math.max(1, wanted / brokers);
         this.names =
                 CacheBuilder.newBuilder().maximumSize(4096).build(CacheLoader.from(new KafkaLayout(cluster)::name));
     }
@@ -53,7 +67,7 @@ public final class KafkaLog implements Log {
             if (partition < 0) {
                 throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
             }
-            return appender(Lane.of(topic))
+            return appender(Lane.of(topic), partition)
                     .append(names.getUnchecked(topic), partition, value)
                     .thenApply(outcome);
         } catch (TarnException refused) {
@@ -61,9 +75,13 @@ public final class KafkaLog implements Log {
         }
     }
 
-    private synchronized Appender appender(Lane lane) {
+    private synchronized Appender appender(Lane lane, int partition) {
         checkOpen();
-        return appenders.computeIfAbsent(lane, unused -> new Appender(lane, () -> clients.producer(lane)));
+        boolean bulk = lane == Lane.BULK;
+        boolean paced = bulk && !UNLIMITED;
+        return appenders.computeIfAbsent(
+                new Producing(lane, bulk ? partition % bulkProducers : 0),
+                unused -> new Appender(lane, () -> clients.producer(lane), paced ? pacer : null));
     }
 
     @Override

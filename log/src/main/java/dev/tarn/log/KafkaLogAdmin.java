@@ -61,11 +61,17 @@ public final class KafkaLogAdmin implements LogAdmin {
 
     @Override
     public CompletableFuture<Void> create(Topic topic, int partitions) {
+        return create(topic, partitions, "");
+    }
+
+    @Override
+    public CompletableFuture<Void> create(Topic topic, int partitions, String leadingRegion) {
         if (partitions < 1 || partitions > Limits.PARTITIONS) {
             return CompletableFuture.failedFuture(new TarnException(
                     ErrorCode.INVALID, "A log needs 1 to " + Limits.PARTITIONS + " partitions, not " + partitions));
         }
-        return brokers().thenCompose(brokers -> create(brokers, topic, partitions));
+        int leading = layout.regionsWithCopies().indexOf(leadingRegion);
+        return brokers().thenCompose(brokers -> create(partition -> KafkaLayout.replicas(brokers, topic, partition, leading), topic, partitions));
     }
 
     /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
@@ -89,29 +95,29 @@ public final class KafkaLogAdmin implements LogAdmin {
         });
     }
 
-    private CompletableFuture<Void> create(List<List<Integer>> brokers, Topic topic, int partitions) {
+    private CompletableFuture<Void> create(Function<Integer, List<Integer>> replicas, Topic topic, int partitions) {
         List<List<Integer>> steps =
                 Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
-        CompletableFuture<Void> done = createFirst(brokers, topic, steps.get(0));
+        CompletableFuture<Void> done = createFirst(replicas, topic, steps.get(0));
         for (List<Integer> step : steps.subList(1, steps.size())) {
-            done = done.thenCompose(unused -> grow(brokers, topic, step));
+            done = done.thenCompose(unused -> grow(replicas, topic, step));
         }
         return done;
     }
 
-    private CompletableFuture<Void> createFirst(List<List<Integer>> brokers, Topic topic, List<Integer> partitions) {
+    private CompletableFuture<Void> createFirst(Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
         Map<Integer, List<Integer>> assignment = partitions.stream()
                 .collect(Collectors.toMap(
-                        partition -> partition, partition -> KafkaLayout.replicas(brokers, topic, partition)));
+                        partition -> partition, replicas));
         NewTopic request = new NewTopic(layout.name(topic), assignment).configs(layout.topicSettings(topic));
         return change(kafka -> kafka.createTopics(List.of(request)).all(), TopicExistsException.class);
     }
 
-    private CompletableFuture<Void> grow(List<List<Integer>> brokers, Topic topic, List<Integer> partitions) {
+    private CompletableFuture<Void> grow(Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
         NewPartitions request = NewPartitions.increaseTo(
                 partitions.get(0) + partitions.size(),
                 partitions.stream()
-                        .map(partition -> KafkaLayout.replicas(brokers, topic, partition))
+                        .map(replicas)
                         .toList());
         return change(
                 kafka -> kafka.createPartitions(Map.of(layout.name(topic), request))

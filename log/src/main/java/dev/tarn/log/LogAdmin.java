@@ -9,6 +9,11 @@ public interface LogAdmin extends AutoCloseable {
     /** Gives each partition a copy in every region, those that are down included. */
     CompletableFuture<Void> create(Topic topic, int partitions);
 
+    /** The same, and the named region's copies lead while they are in sync. An unknown name has no effect. */
+    default CompletableFuture<Void> create(Topic topic, int partitions, String leadingRegion) {
+        return create(topic, partitions);
+    }
+
     CompletableFuture<Void> delete(Topic topic);
 
     CompletableFuture<Set<Topic>> topics();

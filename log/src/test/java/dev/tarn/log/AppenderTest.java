@@ -22,7 +22,7 @@ class AppenderTest {
     @Test
     void aDeniedRetryMayFollowAnAttemptThatWasSaved() throws InterruptedException {
         try (Metrics metrics = new Metrics();
-                Appender appender = new Appender(Lane.LIVE, () -> producer)) {
+                Appender appender = new Appender(Lane.LIVE, () -> producer, null)) {
             Sensor retries = metrics.sensor("retries");
             retries.add(metrics.metricName("record-retry-total", "producer-metrics"), new CumulativeSum());
             metrics.metrics().forEach(producer::setMockMetrics);

@@ -30,7 +30,7 @@ class KafkaLayoutTest {
         Multiset<Integer> copies = HashMultiset.create();
         Multiset<Integer> leaders = HashMultiset.create();
         for (int partition = 0; partition < 720; partition++) {
-            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), Topic.stream(-77), partition);
+            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), Topic.stream(-77), partition, -1);
             assertThat(replicas.stream().map(regions::get)).containsExactlyInAnyOrderElementsOf(REGIONS);
             copies.addAll(replicas);
             leaders.add(replicas.get(0));
@@ -49,10 +49,27 @@ class KafkaLayoutTest {
                 .doesNotContainAnyElementsOf(pairs(layout, Topic.stream(-77)));
     }
 
+    @Test
+    void aPushIsLedByAllBrokersOfItsOwnRegion() {
+        KafkaLayout layout = layout("a", 4);
+        List<List<Integer>> ids = layout.brokerIdsByRegion();
+        int west = layout.regionsWithCopies().indexOf("west");
+        Multiset<Integer> leaders = HashMultiset.create();
+        for (int partition = 0; partition < 720; partition++) {
+            List<Integer> replicas = KafkaLayout.replicas(ids, Topic.batch(5, 6), partition, west);
+            assertThat(replicas)
+                    .containsExactlyInAnyOrderElementsOf(KafkaLayout.replicas(ids, Topic.batch(5, 6), partition, -1));
+            leaders.add(replicas.get(0));
+        }
+        for (NodeConfig broker : layout.brokers()) {
+            assertThat(leaders.count(KafkaLayout.brokerId(broker))).isEqualTo(broker.region().equals("west") ? 180 : 0);
+        }
+    }
+
     private static Set<Set<Integer>> pairs(KafkaLayout layout, Topic topic) {
         Set<Set<Integer>> pairs = new HashSet<>();
         for (int partition = 0; partition < 720; partition++) {
-            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), topic, partition);
+            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), topic, partition, -1);
             pairs.addAll(Sets.combinations(Set.copyOf(replicas), 2));
         }
         return pairs;

@@ -64,7 +64,7 @@ public final class PushJob {
                 .beginPush(
                         dataset,
                         asOf.request()
-                                .setPushId(pushId)
+                                .setPushId(pushId).setRegion(client.region())
                                 .setExpectedBytes(expectedBytes)
                                 .build())
                 .thenApply(begun -> {

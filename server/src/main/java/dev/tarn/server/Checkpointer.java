@@ -130,7 +130,7 @@ final class Checkpointer {
         void run(long asOfMs) {
             Version current = States.currentVersion(dataset);
             BeginPush.Builder begin =
-                    BeginPush.newBuilder().setPushId(pushId).setTimeMs(asOfMs).setCheckpointOf(current.getNumber());
+                    BeginPush.newBuilder().setPushId(pushId).setRegion(node.region()).setTimeMs(asOfMs).setCheckpointOf(current.getNumber());
             CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
                     .thenComposeAsync(begun -> writeAll(), resources.loop())
                     .thenCompose(this::seal);
