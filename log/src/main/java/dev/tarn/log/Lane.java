@@ -10,7 +10,7 @@ enum Lane {
      */
     LIVE(2_000, 15_000, 1 << 20, 1, 1 << 20),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. */
-    BULK(15_000, 180_000, 4 << 20, 2, 1);
+    BULK(15_000, 180_000, 4 << 20, 2, 1 << 20);
 
     final int requestTimeoutMs;
     final int deliveryTimeoutMs;

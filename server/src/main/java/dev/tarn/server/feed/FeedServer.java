@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import java.util.function.BooleanSupplier;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Digest;
@@ -23,6 +24,8 @@ import java.util.concurrent.Executor;
 
 /** Answers other nodes from this server's replicas. Call it on the loop alone. */
 public final class FeedServer {
+    private static final int GATHERED_BLOCKS = 3;
+
     private final Resources resources;
     private final Replicas replicas;
     private final Budget outbound;
@@ -95,8 +98,10 @@ public final class FeedServer {
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
         if (fetch.getProbe()) {
+            // A call costs both ends as much as a block does, so blocks gather while the push writes more.
+            BooleanSupplier worthFetching = () -> base.position() - from >= (hosted.push().hasManifest() ? 1 : GATHERED_BLOCKS);
             return replica.waiters()
-                    .until(() -> base.position() > from, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
+                    .until(worthFetching, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
                     .thenApply(news ->
                             reply(BaseFeed.newBuilder().setTo(base.position()).build()));
         }
