@@ -101,7 +101,8 @@ final class Appender implements AutoCloseable {
         Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             if (append != wakeUp) {
-                lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>()).add(append);
+                lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())
+                        .add(append);
             }
         }
     }

@@ -58,7 +58,9 @@ public final class KafkaClients {
         // for each of many partitions must not reserve a whole batch each.
         settings.put(ProducerConfig.BATCH_SIZE_CONFIG, lane.batchBytes);
         settings.put(ProducerConfig.BUFFER_MEMORY_ALLOCATION_STRATEGY_CONFIG, "incremental");
-        settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, lane.requestsInFlight);
+        // A broker that hears of a new topic between two requests refuses the first, takes the second, and then refuses
+        // the first for ever as out of order.
+        settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
         settings.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaLayout.MAX_BATCH_BYTES);
         settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, shareOfHeap(12, MIN_BUFFER_BYTES, 256 << 20));
         return settings;

@@ -38,7 +38,9 @@ public final class KafkaLayout {
                 .filter(brokers -> !brokers.isEmpty())
                 .toList();
         regionsWithCopies = cluster.kafka() == null
-                ? brokersByRegion.stream().map(brokers -> brokers.get(0).region()).toList()
+                ? brokersByRegion.stream()
+                        .map(brokers -> brokers.get(0).region())
+                        .toList()
                 : List.copyOf(cluster.regions());
         if (regionsWithCopies.isEmpty()) {
             throw new TarnException(ErrorCode.INVALID, "The cluster has neither a log node nor a [kafka] table");

@@ -71,7 +71,9 @@ public final class KafkaLogAdmin implements LogAdmin {
                     ErrorCode.INVALID, "A log needs 1 to " + Limits.PARTITIONS + " partitions, not " + partitions));
         }
         int leading = layout.regionsWithCopies().indexOf(leadingRegion);
-        return brokers().thenCompose(brokers -> create(partition -> KafkaLayout.replicas(brokers, topic, partition, leading), topic, partitions));
+        return brokers()
+                .thenCompose(brokers -> create(
+                        partition -> KafkaLayout.replicas(brokers, topic, partition, leading), topic, partitions));
     }
 
     /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
@@ -105,20 +107,19 @@ public final class KafkaLogAdmin implements LogAdmin {
         return done;
     }
 
-    private CompletableFuture<Void> createFirst(Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
-        Map<Integer, List<Integer>> assignment = partitions.stream()
-                .collect(Collectors.toMap(
-                        partition -> partition, replicas));
+    private CompletableFuture<Void> createFirst(
+            Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
+        Map<Integer, List<Integer>> assignment =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, replicas));
         NewTopic request = new NewTopic(layout.name(topic), assignment).configs(layout.topicSettings(topic));
         return change(kafka -> kafka.createTopics(List.of(request)).all(), TopicExistsException.class);
     }
 
-    private CompletableFuture<Void> grow(Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
+    private CompletableFuture<Void> grow(
+            Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
         NewPartitions request = NewPartitions.increaseTo(
                 partitions.get(0) + partitions.size(),
-                partitions.stream()
-                        .map(replicas)
-                        .toList());
+                partitions.stream().map(replicas).toList());
         return change(
                 kafka -> kafka.createPartitions(Map.of(layout.name(topic), request))
                         .all(),

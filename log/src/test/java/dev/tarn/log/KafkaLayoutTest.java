@@ -62,7 +62,8 @@ class KafkaLayoutTest {
             leaders.add(replicas.get(0));
         }
         for (NodeConfig broker : layout.brokers()) {
-            assertThat(leaders.count(KafkaLayout.brokerId(broker))).isEqualTo(broker.region().equals("west") ? 180 : 0);
+            assertThat(leaders.count(KafkaLayout.brokerId(broker)))
+                    .isEqualTo(broker.region().equals("west") ? 180 : 0);
         }
     }
 

@@ -64,7 +64,8 @@ public final class PushJob {
                 .beginPush(
                         dataset,
                         asOf.request()
-                                .setPushId(pushId).setRegion(client.region())
+                                .setPushId(pushId)
+                                .setRegion(client.region())
                                 .setExpectedBytes(expectedBytes)
                                 .build())
                 .thenApply(begun -> {

@@ -129,8 +129,11 @@ final class Checkpointer {
 
         void run(long asOfMs) {
             Version current = States.currentVersion(dataset);
-            BeginPush.Builder begin =
-                    BeginPush.newBuilder().setPushId(pushId).setRegion(node.region()).setTimeMs(asOfMs).setCheckpointOf(current.getNumber());
+            BeginPush.Builder begin = BeginPush.newBuilder()
+                    .setPushId(pushId)
+                    .setRegion(node.region())
+                    .setTimeMs(asOfMs)
+                    .setCheckpointOf(current.getNumber());
             CompletableFuture<Reply> sealed = send(Command.newBuilder().setBeginPush(begin))
                     .thenComposeAsync(begun -> writeAll(), resources.loop())
                     .thenCompose(this::seal);

@@ -116,7 +116,9 @@ public final class Base implements AutoCloseable {
         checkOpen();
         Portion portion = new Portion(from, maxBytes);
         Arrivals known = arrivals;
-        for (OffsetBlock block = known.recent(from); block != null && !portion.full; block = known.recent(portion.to())) {
+        for (OffsetBlock block = known.recent(from);
+                block != null && !portion.full;
+                block = known.recent(portion.to())) {
             portion.add(block);
         }
         if (portion.to() < position() && !portion.full) {
@@ -315,7 +317,8 @@ public final class Base implements AutoCloseable {
             if (frame.payloadBytes() > 0) {
                 add(OffsetBlock.newBuilder()
                         .setOffset(frame.to() - 1)
-                        .setBlock(UnsafeByteOperations.unsafeWrap(frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()))
+                        .setBlock(UnsafeByteOperations.unsafeWrap(
+                                frame.bytes(), Frame.HEADER_BYTES, frame.payloadBytes()))
                         .build());
             }
         }

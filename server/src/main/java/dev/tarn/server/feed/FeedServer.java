@@ -1,6 +1,5 @@
 package dev.tarn.server.feed;
 
-import java.util.function.BooleanSupplier;
 import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Digest;
@@ -21,6 +20,7 @@ import dev.tarn.store.Base;
 import dev.tarn.store.FeedChunk;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Answers other nodes from this server's replicas. Call it on the loop alone. */
 public final class FeedServer {
@@ -99,7 +99,8 @@ public final class FeedServer {
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
         if (fetch.getProbe()) {
             // A call costs both ends as much as a block does, so blocks gather while the push writes more.
-            BooleanSupplier worthFetching = () -> base.position() - from >= (hosted.push().hasManifest() ? 1 : GATHERED_BLOCKS);
+            BooleanSupplier worthFetching =
+                    () -> base.position() - from >= (hosted.push().hasManifest() ? 1 : GATHERED_BLOCKS);
             return replica.waiters()
                     .until(worthFetching, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
                     .thenApply(news ->
