@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
+import dev.tarn.bench.ProcStatus;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.bench.peers.ValkeyLoad;
@@ -40,6 +41,7 @@ public final class PushSpeed {
      *
      * @param push from its beginning until every region serves it
      * @param tarnKeysPerCpuSecond each replica's copy of a key counts, and so does each server's CPU time
+     * @param serverMemoryMb a server's mean after the push, without mapped files
      */
     public record Result(
             int valueBytes,
@@ -49,14 +51,15 @@ public final class PushSpeed {
             double plainWrite,
             long tarnKeysPerCpuSecond,
             long valkeyKeysPerCpuSecond,
-            long plainWriteKeysPerCpuSecond) {
+            long plainWriteKeysPerCpuSecond,
+            long serverMemoryMb) {
         public static final String HEADING =
-                "value B       keys push s producer s write s ratio  keys/CPU-s: Tarn     Valkey ratio plain write\n";
+                "value B       keys push s producer s write s ratio  keys/CPU-s: Tarn     Valkey ratio plain write server MB\n";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%7d %,10d %6.2f %10.2f %7.2f %5.2f %,17d %,10d %5.2f %,11d",
+                    "%7d %,10d %6.2f %10.2f %7.2f %5.2f %,17d %,10d %5.2f %,11d %,9d",
                     valueBytes,
                     keys,
                     push,
@@ -66,7 +69,8 @@ public final class PushSpeed {
                     tarnKeysPerCpuSecond,
                     valkeyKeysPerCpuSecond,
                     (double) tarnKeysPerCpuSecond / valkeyKeysPerCpuSecond,
-                    plainWriteKeysPerCpuSecond);
+                    plainWriteKeysPerCpuSecond,
+                    serverMemoryMb);
         }
     }
 
@@ -100,6 +104,8 @@ public final class PushSpeed {
         awaitQuietDisk();
         try (TarnTarget target = newDataset()) {
             Timed push = push(target, corpus);
+            long memoryMb =
+                    Math.round(ProcStatus.memoryMb(servers()) / servers().size());
             Duration produce = floors.produce(cluster.config(), PARTITIONS);
             target.delete();
             Result result = new Result(
@@ -110,15 +116,19 @@ public final class PushSpeed {
                     seconds(write.took()),
                     perCpuSecond((long) REPLICAS * corpus.keys(), push.cpuNanos()),
                     perCpuSecond(corpus.keys(), valkeyNanos),
-                    perCpuSecond((long) COPIES * corpus.keys(), write.cpuNanos()));
+                    perCpuSecond((long) COPIES * corpus.keys(), write.cpuNanos()),
+                    memoryMb);
             progress.accept(result.line());
             return result;
         }
     }
 
+    private List<LocalNode> servers() {
+        return cluster.nodes(node -> node.role() == Role.SERVER);
+    }
+
     private TarnTarget newDataset() {
-        List<LocalNode> servers = cluster.nodes(node -> node.role() == Role.SERVER);
-        TarnTarget target = new TarnTarget(cluster.config(), Layout.REGIONS.getFirst(), "pushed", 0, servers);
+        TarnTarget target = new TarnTarget(cluster.config(), Layout.REGIONS.getFirst(), "pushed", 0, servers());
         target.create(PARTITIONS);
         return target;
     }

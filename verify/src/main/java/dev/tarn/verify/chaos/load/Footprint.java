@@ -1,12 +1,10 @@
 package dev.tarn.verify.chaos.load;
 
+import dev.tarn.bench.ProcStatus;
 import dev.tarn.local.LocalNode;
 import dev.tarn.verify.chaos.bed.Testbed;
 import dev.tarn.verify.chaos.bed.Tools;
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,11 +49,11 @@ final class Footprint {
 
     /** Heap and buffers, without mapped files. */
     static double memoryMb(List<LocalNode> nodes) {
-        return status(nodes, "RssAnon:") * 1024 / 1e6;
+        return ProcStatus.memoryMb(nodes);
     }
 
     static double threads(List<LocalNode> nodes) {
-        return status(nodes, "Threads:");
+        return ProcStatus.sum(nodes, "Threads:");
     }
 
     static double descriptors(List<LocalNode> nodes) {
@@ -68,24 +66,6 @@ final class Footprint {
 
     /** Of this process, as taskset takes them. */
     static String allowedCpus() {
-        return status("self", "Cpus_allowed_list:");
-    }
-
-    private static double status(List<LocalNode> nodes, String field) {
-        return nodes.stream()
-                .mapToDouble(node -> Double.parseDouble(status(pid(node), field).replaceAll("\\D", "")))
-                .sum();
-    }
-
-    private static String status(String pid, String field) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc", pid, "status"))) {
-            return lines.filter(line -> line.startsWith(field))
-                    .findFirst()
-                    .orElseThrow()
-                    .substring(field.length())
-                    .strip();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return ProcStatus.read("self", "Cpus_allowed_list:");
     }
 }
