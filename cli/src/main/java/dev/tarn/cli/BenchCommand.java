@@ -2,6 +2,7 @@ package dev.tarn.cli;
 
 import dev.tarn.bench.Benchmark;
 import dev.tarn.bench.Workload;
+import dev.tarn.bench.peers.PinnedRun;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -55,12 +56,22 @@ final class BenchCommand extends Subcommand {
     @Option(names = "--round-trip", paramLabel = "MS", description = "Between the throwaway cluster's regions.")
     private int roundTripMs;
 
+    @Option(names = "--pin", description = "Give each server that is read from one core of its own. Linux only.")
+    private boolean pin;
+
     @Override
     void run() throws IOException, InterruptedException {
         if (file == null || clients < 1) {
             throw wrongUsage(file == null ? "Name a workload file, or peers" : "--clients must be at least 1");
         }
         Workload workload = Workload.read(file, overrides);
+        if (pin) {
+            if (namedClusterFile().isPresent() || secure || roundTripMs != 0) {
+                throw wrongUsage("--pin can't go with --cluster, --secure or --round-trip");
+            }
+            report(PinnedRun.run(workload, servers, clients, this::note));
+            return;
+        }
         if (namedClusterFile().isPresent()) {
             measure(workload, cluster(), region(), List.of());
             return;
@@ -109,7 +120,10 @@ final class BenchCommand extends Subcommand {
     }
 
     private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom) {
-        Benchmark.Report report = Benchmark.run(workload, cluster, region, clients, readFrom, this::note);
+        report(Benchmark.run(workload, cluster, region, clients, readFrom, this::note));
+    }
+
+    private void report(Benchmark.Report report) {
         print(Output.of(report), report.summary());
         if (report.wrongReads() > 0) {
             markFailed();

@@ -11,6 +11,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
+import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,6 +49,9 @@ public final class ServerNode implements RunningNode {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
+        if (Boolean.getBoolean("tarn.rehearse")) {
+            Rehearsal.start(loop);
+        }
         GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
                 cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf)));

@@ -75,7 +75,7 @@ public final class ColdReads {
     public static List<Step> run(Path cgroup, Consumer<String> progress) throws IOException, InterruptedException {
         long limit = memoryLimit(cgroup);
         int keys = (int) (DATA_OVER_MEMORY * limit / VALUE_BYTES.mean());
-        Cores cores = Cores.divide(Cores.allowed(), Shape.named("10x15KB"));
+        Cores cores = Cores.divide(Cores.allowed(), 1);
         Cores.pinThisProcess(cores.load());
         Path dir = Files.createTempDirectory("tarn-cold-");
         try (PinnedCluster cluster = new PinnedCluster(dir, cores)) {

@@ -42,17 +42,17 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
                 .toList();
     }
 
-    static int neededFor(Shape shape) {
-        return shape.servers() + 2;
+    static int neededFor(int servers) {
+        return servers + 2;
     }
 
     /** The servers get the CPUs that devices interrupt least. The disk's would pay for every fsync of the log. */
-    static Cores divide(List<Integer> allowed, Shape shape) throws IOException {
+    static Cores divide(List<Integer> allowed, int servers) throws IOException {
         Multiset<Integer> interrupts = deviceInterrupts();
         List<Integer> busiestFirst = allowed.stream()
                 .sorted(Comparator.comparingInt(interrupts::count).reversed())
                 .toList();
-        int rest = allowed.size() - shape.servers();
+        int rest = allowed.size() - servers;
         int support = Math.clamp(rest / 4, 1, MAX_SUPPORT);
         return new Cores(
                 busiestFirst.subList(rest, allowed.size()),

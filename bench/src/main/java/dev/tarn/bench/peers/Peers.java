@@ -65,13 +65,13 @@ public final class Peers {
     }
 
     public static boolean fitsThisMachine(Shape shape) throws IOException {
-        return Cores.allowed().size() >= Cores.neededFor(shape);
+        return Cores.allowed().size() >= Cores.neededFor(shape.servers());
     }
 
     public static List<Result> compare(Shape shape, long seed, Path valkeyServer, Consumer<String> progress)
             throws IOException, InterruptedException {
         List<Integer> all = Cores.allowed();
-        Peers peers = new Peers(shape, seed, Cores.divide(all, shape), progress);
+        Peers peers = new Peers(shape, seed, Cores.divide(all, shape.servers()), progress);
         Path dir = Files.createTempDirectory("tarn-peers-");
         try {
             Cores.pinThisProcess(peers.cores.load());

@@ -76,7 +76,7 @@ public final class Savings {
 
     public static List<Row> run(Kind kind, long seed, Consumer<String> progress)
             throws IOException, InterruptedException {
-        Cores cores = Cores.divide(Cores.allowed(), Shape.named("10x15KB"));
+        Cores cores = Cores.divide(Cores.allowed(), 1);
         Cores.pinThisProcess(cores.load());
         Path dir = Files.createTempDirectory("tarn-savings-");
         try (PinnedCluster cluster = new PinnedCluster(dir, cores)) {
