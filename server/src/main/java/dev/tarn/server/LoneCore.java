@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The feed's threads get a lower priority, which spreads their bursts out. The optimising compiler runs only while
  * nothing else wants to, so that a read displaces it at once. That alone would leave a busy server in slow code for
- * ever, so while the compiler is starved, reads pause briefly for it every millisecond.
+ * ever, so while the compiler is starved, reads pause for it after every millisecond.
  */
 final class LoneCore implements GetService {
     private static final Pattern FEED_THREAD = Pattern.compile("tarn-(server|live|log|caller)|kafka-");
@@ -29,7 +29,7 @@ final class LoneCore implements GetService {
     private static final long STARVED_NANOS = WATCH_PERIOD.toNanos() / 100;
     private static final int WATCHES_PER_SCAN = 20;
     private static final long READS_TURN_NANOS = 1_000_000;
-    private static final long COMPILER_TURN_NANOS = 150_000;
+    private static final long COMPILER_TURN_NANOS = 600_000;
 
     private final GetService reads;
     private volatile boolean compilerIsStarved;
