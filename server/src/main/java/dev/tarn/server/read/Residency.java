@@ -5,14 +5,16 @@ import dev.tarn.store.LookupBatch.Care;
 
 /**
  * Tells whether a read would wait for the disk. Asking the kernel about a key costs several times as much as reading
- * it from memory. So every key is asked about from the start and after each miss, until a long run of them was in memory.
- * From then on, only one key a millisecond is. Threads may lose each other's counts, which does no harm.
+ * it from memory. So each miss has only the next few thousand keys asked about, and after those one key a millisecond.
+ * A server that keeps missing thus asks about all, and a lone miss doesn't stall a busy one. Threads may lose each
+ * other's counts, which does no harm.
  */
 final class Residency {
-    private static final int KEYS_UNTIL_TRUST = 100_000;
+    private static final int KEYS_PER_MISS = 2_000;
+    private static final int MAX_KEYS_UNTIL_TRUST = 100_000;
 
     private volatile long lastSampleMs = Long.MIN_VALUE;
-    private volatile int keysUntilTrust = KEYS_UNTIL_TRUST;
+    private volatile int keysUntilTrust = KEYS_PER_MISS;
 
     /** For locating keys on a network thread. */
     Care care() {
@@ -34,7 +36,8 @@ final class Residency {
         return cold;
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate")
     void missed() {
-        keysUntilTrust = KEYS_UNTIL_TRUST;
+        keysUntilTrust = Math.min(MAX_KEYS_UNTIL_TRUST, Math.max(0, keysUntilTrust) + KEYS_PER_MISS);
     }
 }
