@@ -1,6 +1,5 @@
 package dev.tarn.bench.peers;
 
-import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import java.io.ByteArrayOutputStream;
@@ -9,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -21,18 +19,17 @@ import org.apache.avro.util.Utf8;
  * Tarn holding values that compress: an embedding, then a random half of some named features with small counts, in
  * Avro's encoding. Each starts with a checksum of the rest and its key's number, by which answers are checked.
  */
-final class FeatureTarget implements Target {
+final class FeatureTarget extends OwnValuesTarget {
     private static final int DIMENSIONS = 256;
     private static final int FEATURES = 4000;
     private static final int WORDS = 300;
 
-    private final TarnTarget tarn;
     private final Workload workload;
     private final List<Utf8> names;
 
     /** Creates and fills the dataset. */
     FeatureTarget(TarnTarget tarn, Workload workload, boolean compress) {
-        this.tarn = tarn;
+        super(tarn);
         this.workload = workload;
         SplittableRandom random = new SplittableRandom(workload.seed());
         List<String> words = Stream.generate(
@@ -48,7 +45,8 @@ final class FeatureTarget implements Target {
         tarn.push(workload.keys(), number -> value(number, 1), compress);
     }
 
-    private byte[] value(long number, long tag) {
+    @Override
+    byte[] value(long number, long tag) {
         SplittableRandom random = new SplittableRandom(workload.seed() ^ (tag << 32) + number);
         int size = workload.valueBytes().max();
         ByteArrayOutputStream out = new ByteArrayOutputStream(2 * size);
@@ -81,23 +79,6 @@ final class FeatureTarget implements Target {
     @Override
     public List<? extends Reader> readers() {
         return tarn.readers();
-    }
-
-    /** Writes a new value, from the number and tag that head a corpus value. */
-    @Override
-    public CompletableFuture<?> write(byte[] key, byte[] value) {
-        ByteBuffer header = ByteBuffer.wrap(value);
-        return tarn.write(key, value(header.getLong(), header.getLong()));
-    }
-
-    @Override
-    public long serverCpuNanos() {
-        return tarn.serverCpuNanos();
-    }
-
-    @Override
-    public boolean holdsCorpus() {
-        return false;
     }
 
     @Override

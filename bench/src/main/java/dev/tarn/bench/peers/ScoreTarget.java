@@ -1,29 +1,26 @@
 package dev.tarn.bench.peers;
 
 import dev.tarn.bench.RecordCorpus;
-import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Tarn holding records, whose servers score each key's embedding where a plain read would fetch the record. */
-final class ScoreTarget implements Target {
+final class ScoreTarget extends OwnValuesTarget {
     static final int DIMENSIONS = 256;
 
     private static final double TOLERANCE = 1e-4;
 
-    private final TarnTarget tarn;
     private final RecordCorpus records;
     private final List<? extends Reader> readers;
     private final double[] scores;
 
     /** Creates and fills the dataset. */
     ScoreTarget(TarnTarget tarn, Workload workload) {
-        this.tarn = tarn;
+        super(tarn);
         records = new RecordCorpus(workload.valueBytes().max(), DIMENSIONS, workload.seed());
         records.load(tarn, workload.keys(), false);
         float[] query = records.embedding(-1);
@@ -37,21 +34,9 @@ final class ScoreTarget implements Target {
         return readers;
     }
 
-    /** Writes a whole new record, from the number and tag that head a corpus value. */
     @Override
-    public CompletableFuture<?> write(byte[] key, byte[] value) {
-        ByteBuffer header = ByteBuffer.wrap(value);
-        return tarn.write(key, records.value(header.getLong(), header.getLong()));
-    }
-
-    @Override
-    public long serverCpuNanos() {
-        return tarn.serverCpuNanos();
-    }
-
-    @Override
-    public boolean holdsCorpus() {
-        return false;
+    byte[] value(long number, long tag) {
+        return records.value(number, tag);
     }
 
     @Override
