@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * Shares a server's only core in small pieces. Left alone, Linux lets another thread keep it for a whole timer tick,
  * which is most of a read's 5 ms.
  *
- * <p>The feed's threads get a lower priority, which spreads their bursts out. The optimising compiler runs only while
+ * <p>The feed and the quick compiler get a lower priority, which spreads their bursts out. The optimising compiler runs only while
  * nothing else wants to, so that a read displaces it at once. That alone would leave a busy server in slow code for
  * ever, so while the compiler is starved, reads pause for it after every millisecond.
  */
 final class LoneCore implements GetService {
-    private static final Pattern FEED_THREAD = Pattern.compile("tarn-(server|live|log|caller)|kafka-");
-    private static final int FEED_NICE = 7;
+    private static final Pattern BACKGROUND_THREAD =
+            Pattern.compile("tarn-(server|live|log|caller)|kafka-|C1 Compiler|Notification");
+    private static final int BACKGROUND_NICE = 10;
     private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
     private static final long STARVED_NANOS = WATCH_PERIOD.toNanos() / 100;
     private static final int WATCHES_PER_SCAN = 20;
@@ -113,8 +114,8 @@ final class LoneCore implements GetService {
         if (name.startsWith("C2 Compiler")) {
             compiler = thread;
             Scheduling.runOnlyWhenIdle(id);
-        } else if (FEED_THREAD.matcher(name).lookingAt()) {
-            Scheduling.setNice(id, FEED_NICE);
+        } else if (BACKGROUND_THREAD.matcher(name).lookingAt()) {
+            Scheduling.setNice(id, BACKGROUND_NICE);
         }
     }
 }
