@@ -34,7 +34,7 @@ final class Admission {
     final HotKeys hotKeys = new HotKeys();
 
     private final Loop loop;
-    private final ReadWindow window = new ReadWindow();
+    private final ReadWindow window;
     private final Throttle throttle;
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private int underWay;
@@ -47,6 +47,7 @@ final class Admission {
 
     Admission(Loop loop) {
         this.loop = loop;
+        window = new ReadWindow(loop.nowMs());
         throttle = new Throttle(loop.nowMs());
     }
 

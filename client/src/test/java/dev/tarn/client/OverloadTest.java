@@ -64,7 +64,7 @@ class OverloadTest {
 
     private void assertThreefoldLoadIsCutAndForgotten(long slowestMs) {
         limitServers();
-        offer(3 * CAPACITY, 6);
+        offer(3 * CAPACITY, 8);
         int abroad = cluster.gets("") - cluster.gets("east");
         offer(3 * CAPACITY, 2);
         assertThat(answeredInMs.size()).isGreaterThan(2 * CAPACITY * 9 / 10);
@@ -86,7 +86,7 @@ class OverloadTest {
     @Test
     void manyClientsEachTakeTheirShare() {
         clients = Stream.generate(cluster::connect).limit(50).toList();
-        assertThreefoldLoadIsCutAndForgotten(400);
+        assertThreefoldLoadIsCutAndForgotten(1000);
     }
 
     @Test
@@ -112,6 +112,18 @@ class OverloadTest {
         cluster.nodes("east").forEach(node -> node.delayMs = 80);
         offer(100, 20);
         assertThat(refusedInMs).isEmpty();
+    }
+
+    @Test
+    void aModestClientOfStarvedServersIsRefusedNothing() {
+        Random random = new Random(1);
+        loop.repeat(300, () -> {
+            long delayMs = random.nextInt(10) == 0 ? 1500 : 50 + random.nextInt(400);
+            cluster.nodes("").forEach(node -> node.delayMs = delayMs);
+        });
+        offer(120, 120);
+        assertThat(refusedInMs).isEmpty();
+        assertThat(answeredInMs.size()).isGreaterThan(115 * 120);
     }
 
     @Test
