@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -71,7 +72,7 @@ public final class TarnClient implements AutoCloseable {
     public static TarnClient connect(ClusterConfig cluster, String region) {
         TarnClient client = start(cluster, region);
         try {
-            await(client.connected().thenCompose(TarnClient::rehearse));
+            await(client.connected()).rehearse(region);
             return client;
         } catch (TarnException e) {
             client.close();
@@ -79,13 +80,14 @@ public final class TarnClient implements AutoCloseable {
         }
     }
 
-    /** Reads one key and ignores the outcome, so that the caller's first read doesn't pay for loading classes. */
-    private CompletableFuture<?> rehearse() {
-        ReadOptions options = ReadOptions.in(new Session()).withTimeout(Duration.ofMillis(WARM_UP_MS));
-        return control.state().getDatasetsMap().keySet().stream()
+    private void rehearse(String region) {
+        Function<Transport, Reader> newReader = transport -> {
+            Router router = new Router(region, new Peers(region, loop, transport), control.follower);
+            return new Reader(loop, transport, control, router, lifetime, 0);
+        };
+        control.state().getDatasetsMap().keySet().stream()
                 .findAny()
-                .map(name -> raw(name).getAsync(new byte[1], options).handle((result, failure) -> true))
-                .orElse(CompletableFuture.completedFuture(false));
+                .ifPresent(name -> Rehearsal.run(name, reader, newReader, Duration.ofMillis(WARM_UP_MS)));
     }
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */

@@ -1,0 +1,39 @@
+package dev.tarn.client;
+
+import dev.tarn.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Reads whose outcome is ignored, so that the caller's first doesn't pay for loading classes and for the interpreter. */
+final class Rehearsal {
+    private static final int READS = 30;
+    private static final int KEYS = 100;
+    /** Keys are hashed in different ways by their length. */
+    private static final int LONGEST_KEY = 40;
+
+    private static final AtomicBoolean PROCESS_IS_WARM = new AtomicBoolean();
+
+    private Rehearsal() {}
+
+    /** Blocks. Only a process's first client needs the reads that go to stand-ins. */
+    static void run(String dataset, Reader real, Function<Transport, Reader> newReader, Duration timeout) {
+        if (!PROCESS_IS_WARM.getAndSet(true)) {
+            Reader standIn = newReader.apply(new StandInServers());
+            List<byte[]> keys = IntStream.range(0, KEYS)
+                    .mapToObj(i -> new byte[1 + i % LONGEST_KEY])
+                    .toList();
+            for (int i = 0; i < READS; i++) {
+                read(standIn, dataset, keys, timeout);
+            }
+        }
+        read(real, dataset, List.of(new byte[1]), timeout);
+    }
+
+    private static void read(Reader reader, String dataset, List<byte[]> keys, Duration timeout) {
+        ReadOptions options = ReadOptions.in(new Session()).withTimeout(timeout);
+        TarnClient.await(reader.read(dataset, unused -> keys, null, options).handle((result, failure) -> true));
+    }
+}
