@@ -153,6 +153,7 @@ class RebuildTest {
         }
         rig.replicas().forEach(TestServer::start);
         rig.replicas().forEach(this::awaitWhole);
+        assertThat(rig.replicas()).anyMatch(server -> server.count("base.reread.bytes") > 0);
     }
 
     @Test

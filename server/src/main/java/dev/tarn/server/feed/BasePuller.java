@@ -40,6 +40,7 @@ final class BasePuller {
     private final Base base;
     private final Activity activity;
     private final boolean beganLate;
+    private final boolean beganAsRebuild;
     private Activity reading;
     private Log.@Nullable Cursor cursor;
     /** A peer's address, or {@link #LOG}. */
@@ -56,6 +57,7 @@ final class BasePuller {
         this.base = base;
         this.activity = activity;
         host = replica.host();
+        beganAsRebuild = use() == Budget.Use.REBUILD;
         beganLate = hosted.push().hasManifest() || !replica.view().caughtUp();
         reading = activity.child();
         activity.after(0, () -> activity.repeat(REVIEW_MS, this::review));
@@ -148,6 +150,7 @@ final class BasePuller {
                 open.next(),
                 records -> {
                     BaseFeed feed = asFeed(records);
+                    host.count(Count.BASE_REREAD, beganAsRebuild ? feed.getSerializedSize() : 0);
                     budgeted(Count.BASE_FROM_LOG, () -> append(by, from, feed), done -> readLog(open, feed.getTo()));
                 },
                 failure -> {

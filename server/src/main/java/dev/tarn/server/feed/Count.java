@@ -11,6 +11,8 @@ public enum Count {
     STREAM_FROM_COPY("stream.bytes", "source", "copy"),
     BASE_FROM_LOG("base.bytes", "source", "log"),
     BASE_FROM_PEER("base.bytes", "source", "peer"),
+    /** From the log, for a push that had ended before the replica began on it. */
+    BASE_REREAD("base.reread.bytes"),
     HEARTBEATS_SAVED("heartbeats", "outcome", "saved"),
     HEARTBEATS_FAILED("heartbeats", "outcome", "failed"),
     SKIPPED_RECORDS("skipped.records"),

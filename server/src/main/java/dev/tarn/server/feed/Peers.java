@@ -3,6 +3,8 @@ package dev.tarn.server.feed;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -18,11 +20,14 @@ record Peers(Host host, Dataset dataset, int partition) {
         return addresses(line(host.node().region()).filter(name -> !isSelf(name)));
     }
 
+    /** Each partition starts at another, so that a region's rebuild draws on all the others' servers. */
     List<String> elsewhere() {
-        return addresses(dataset.getPlacementsMap().keySet().stream()
+        List<String> peers = new ArrayList<>(addresses(dataset.getPlacementsMap().keySet().stream()
                 .filter(region -> !region.equals(host.node().region()))
                 .sorted()
-                .flatMap(this::line));
+                .flatMap(this::line)));
+        Collections.rotate(peers, partition);
+        return peers;
     }
 
     private boolean isSelf(String name) {
