@@ -9,6 +9,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -21,13 +22,13 @@ import java.util.stream.Stream;
  *
  * @param support for Tarn's log, controllers and other regions; idle while Valkey runs
  */
-record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
+public record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final int MAX_SUPPORT = 4;
 
     /** The CPUs that this process may use. */
-    static List<Integer> allowed() throws IOException {
-        String list = Files.readAllLines(Path.of("/proc/self/status")).stream()
+    public static List<Integer> allowed() {
+        String list = status().stream()
                 .filter(line -> line.startsWith(ALLOWED))
                 .findFirst()
                 .orElseThrow()
@@ -42,8 +43,21 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
                 .toList();
     }
 
+<<<<<<< HEAD
     static int neededFor(int servers) {
         return servers + 2;
+=======
+    private static List<String> status() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static int neededFor(Shape shape) {
+        return shape.servers() + 2;
+>>>>>>> 9b55602 (wip)
     }
 
     /** The servers get the CPUs that devices interrupt least. The disk's would pay for every fsync of the log. */
@@ -77,7 +91,7 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
         return counts;
     }
 
-    static String list(List<Integer> cpus) {
+    public static String list(List<Integer> cpus) {
         return cpus.stream().map(String::valueOf).collect(joining(","));
     }
 
@@ -90,9 +104,8 @@ record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
         pin(ProcessHandle.current(), cpus);
     }
 
-    static void pin(ProcessHandle process, List<Integer> cpus) {
-        ProcessBuilder taskset = new ProcessBuilder(
-                        "taskset", "--all-tasks", "--pid", "--cpu-list", list(cpus), "" + process.pid())
+    public static void pin(ProcessHandle process, List<Integer> cpus) {
+        ProcessBuilder taskset = new ProcessBuilder("taskset", "-a", "-p", "-c", list(cpus), "" + process.pid())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD);
         try {
             // It fails when a thread exits under it.

@@ -171,7 +171,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     /** From the node's next start. */
-    void wrap(LocalNode node, List<String> wrapper) {
+    public void wrap(LocalNode node, List<String> wrapper) {
         node.setOptions(new NodeOptions(
                 List.of("-Djdk.net.hosts.file=" + hostsFile(node.config().region())), wrapper));
     }

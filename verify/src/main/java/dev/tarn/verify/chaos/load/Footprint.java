@@ -60,12 +60,8 @@ final class Footprint {
         return Testbed.metric(nodes, "process_files_open_files");
     }
 
-    static String pid(LocalNode node) {
+    private static String pid(LocalNode node) {
         return String.valueOf(node.process().orElseThrow().pid());
     }
 
-    /** Of this process, as taskset takes them. */
-    static String allowedCpus() {
-        return ProcStatus.read("self", "Cpus_allowed_list:");
-    }
-}
+

@@ -43,7 +43,7 @@ final class Heavy implements AutoCloseable {
         corpus = new Corpus(data);
         target = new TarnTarget(() -> connect(REGION), () -> run.bed().newLog(REGION), name, clients, servers(run));
         target.create(spec.setPartitions(data.partitions()), null);
-        run.bed().withoutDelay(this::push);
+        run.withoutTraffic(() -> run.bed().withoutDelay(this::push));
     }
 
     Heavy(Run run, String name, Workload data, int clients) {

@@ -55,23 +55,16 @@ final class Overload {
     /** The region's servers share one core meanwhile, or no generator on the same machine could overload them. */
     static void threefold(Run run) {
         Workload data = Workload.of(DATA);
-        String cpus = Footprint.allowedCpus();
         try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
-                Heavy quiet = new Heavy(run, "quiet", data, 1)) {
+                Heavy quiet = new Heavy(run, "quiet", data, 1); Pinning pinning = new Pinning(run)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
             run.excuse(Promise.SERVED, Heavy.REGION);
-            pin(run, cpus.replaceFirst(".*\\D", ""));
+            pinning.serversShareOneCore();
             WindowReport sustainable = findSustainable(run, loud, data);
             WindowReport peak = findPeak(run, loud, sustainable);
             withoutQuota(run, loud, sustainable, peak);
             withQuota(run, loud, quiet, sustainable, peak);
-        } finally {
-            pin(run, cpus);
         }
-    }
-
-    private static void pin(Run run, String cpus) {
-        Heavy.servers(run).forEach(server -> Tools.run("taskset", "-a", "-p", "-c", cpus, Footprint.pid(server)));
     }
 
     /** The last rate at which the region itself answers nearly all reads, with no queue that stands. */

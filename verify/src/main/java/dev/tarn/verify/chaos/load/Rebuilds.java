@@ -26,13 +26,10 @@ final class Rebuilds {
     private static final String DATA = "value_bytes = 1024\nbatch_keys = 100\npartitions = 72\nreads_per_second = 0\n";
     private static final int CLIENTS = 2;
     private static final int DRAIN_SECOND = 10;
-    private static final int WARMUP_SECONDS = 10;
+    private static final int WARMUP_SECONDS = 15;
     private static final long POLL_MS = 20;
     private static final long PATIENCE_MS = 180_000;
     private static final double SHARE_OF_PLAIN_COPY = 0.7;
-
-    /** Pushes of the same rows are framed in slightly different blocks. */
-    private static final double FRAMING = 1.001;
 
     private Rebuilds() {}
 
@@ -44,14 +41,14 @@ final class Rebuilds {
                 "reads_per_second = " + run.fullOrShort(2_000, 500),
                 "writes_per_second = 1000",
                 "warmup_seconds = " + WARMUP_SECONDS,
-                "seconds = 50",
+                "seconds = 100",
                 "read_steps = [{at_second = " + DRAIN_SECOND + ", times = 1.5}]");
         Workload other = Workload.of(DATA, "partitions = 12", "keys = " + run.fullOrShort(200_000, 20_000));
         String drained = REGIONS.getLast();
         Admin admin = run.client(Heavy.REGION).admin();
         try (Heavy read = new Heavy(run, "read", workload, CLIENTS);
-                Heavy pushed = new Heavy(run, "pushed", other, 0)) {
-            double bytesPerPush = logBytesOfOnePush(run, pushed);
+                Heavy pushed = new Heavy(run, "pushed", other, 0); Pinning pinning = new Pinning(run)) {
+            pinning.separateMachines();
             CompletableFuture<List<WindowReport>> load = read.startWithProbe(workload);
             run.sleep((WARMUP_SECONDS + DRAIN_SECOND) * 1000L);
             run.mark("Drain " + drained);
@@ -60,7 +57,7 @@ final class Rebuilds {
             Run.otherRegions(drained)
                     .forEach(region ->
                             victims.add(run.bed().nodes(Role.SERVER, region).getLast()));
-            rebuildDuringPushes(run, victims, pushed, bytesPerPush);
+            rebuildDuringPushes(run, victims, () -> pinning.elsewhere(pushed::push));
             run.demand().that("The load outlasts the rebuild", !load.isDone(), load.isDone() ? "no" : "yes");
             List<WindowReport> windows = read.finish(load);
             run.await("The restore", admin.setRegionDrained(drained, false));
@@ -72,34 +69,25 @@ final class Rebuilds {
         }
     }
 
-    /** Each region's leaders read it from the log once. */
-    private static double logBytesOfOnePush(Run run, Heavy pushed) {
-        double before = baseBytesFromLog(run);
-        run.bed().withoutDelay(pushed::push);
-        return baseBytesFromLog(run) - before;
-    }
-
-    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Heavy pushed, double bytesPerPush) {
+    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Runnable push) {
         List<ReplicaReport> lost = replicas(run, victims).toList();
         wipe(run, victims);
-        double fromLogBefore = baseBytesFromLog(run);
+        double rereadBefore = rereadBytes(run);
         Stopwatch watch = Stopwatch.createStarted();
         CompletableFuture<Long> rebuiltMs = Heavy.inBackground(() -> {
             awaitServing(run, victims, lost.size());
             return watch.elapsed().toMillis();
         });
-        double due = 0;
-        while (!rebuiltMs.isDone()) {
-            pushed.push();
-            due += bytesPerPush;
+        int pushes = 0;
+        for (; !rebuiltMs.isDone(); pushes++) {
+            push.run();
         }
         String size =
-                format("%d replicas and %.1f GB in %.1f s", lost.size(), bytes(lost) / 1e9, rebuiltMs.join() / 1e3);
+                format("%d replicas and %.1f GB in %.1f s, beside %d pushes", lost.size(), bytes(lost) / 1e9, rebuiltMs.join() / 1e3, pushes);
         run.mark("Rebuilt " + size);
         run.demand().that("All is rebuilt", true, size);
-        double fromLog = baseBytesFromLog(run) - fromLogBefore;
-        String measured = format("%.0f MB, of which the pushes are %.0f MB", fromLog / 1e6, due / 1e6);
-        run.demand().that("No base is read from the log again", fromLog <= FRAMING * due, measured);
+        long reread = (long) (rereadBytes(run) - rereadBefore);
+        run.demand().none("No byte of a base is read from the log again", figures -> reread);
     }
 
     static void speed(Run run) {
@@ -118,6 +106,13 @@ final class Rebuilds {
             run.sleep(POLL_MS);
         }
         Stopwatch watch = Stopwatch.createStarted();
+        for (double share : new double[] {0.01, 0.25, 0.5, 0.75, 0.99}) {
+            while (bytes(replicas(run, victim).toList()) < share * bytes(lost)
+                    && watch.elapsed().toMillis() < PATIENCE_MS) {
+                run.sleep(POLL_MS);
+            }
+            run.mark(format("%.0f%% is copied after %,d ms", 100 * share, watch.elapsed().toMillis()));
+        }
         awaitServing(run, victim, lost.size());
         double rate = bytes(lost) * 1e3 / (double) watch.elapsed().toMillis();
         String measured = format(
@@ -161,7 +156,7 @@ final class Rebuilds {
                 .sum();
     }
 
-    private static double baseBytesFromLog(Run run) {
-        return Testbed.metric(run.bed().nodes(Role.SERVER), "tarn_server_base_bytes_total", "source=\"log\"");
+    private static double rereadBytes(Run run) {
+        return Testbed.metric(run.bed().nodes(Role.SERVER), "tarn_server_base_reread_bytes_total");
     }
 }

@@ -1,0 +1,90 @@
+package dev.tarn.verify.chaos.load;
+
+import dev.tarn.bench.peers.Cores;
+import dev.tarn.local.LocalNode;
+import dev.tarn.verify.chaos.Run;
+import dev.tarn.verify.chaos.bed.Tools;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+
+/** Gives the measured servers cores of their own, so that they suffer from their own work and from nobody else's. */
+final class Pinning implements AutoCloseable {
+    private static final int CORES_PER_SERVER = 2;
+    private static final int FEWEST_CORES = 16;
+    private static final int GENERATORS_SHARE = 4;
+
+    private final Run run;
+    private final List<LocalNode> servers;
+    private final List<Integer> all;
+    private List<Integer> rest;
+
+    Pinning(Run run) {
+        this.run = run;
+        servers = Heavy.servers(run);
+        all = Cores.allowed();
+        rest = all;
+    }
+
+    void serversShareOneCore() {
+        List<Integer> others = all.subList(0, Math.max(1, all.size() - 1));
+        Cores.pin(ProcessHandle.current(), others);
+        run.bed().nodes().forEach(node -> pin(node, servers.contains(node) ? List.of(all.getLast()) : others));
+    }
+
+    /** Each server starts again as on a machine of its own. The generator has its cores, and all else shares the rest. */
+    void separateMachines() {
+        if (all.size() < FEWEST_CORES) {
+            run.mark("With under " + FEWEST_CORES + " cores, all processes share them");
+            return;
+        }
+        int generatorFrom = servers.size() * CORES_PER_SERVER;
+        int restFrom = generatorFrom + all.size() / GENERATORS_SHARE;
+        rest = all.subList(restFrom, all.size());
+        for (LocalNode node : run.bed().nodes()) {
+            int from = servers.indexOf(node) * CORES_PER_SERVER;
+            List<Integer> cores = from < 0 ? rest : all.subList(from, from + CORES_PER_SERVER);
+            String alone = from < 0 ? "TARN_CROWDED=" : "TARN_NODES_HERE=";
+            run.bed().wrap(node, List.of("env", "TARN_CROWDED=", alone, "taskset", "-c", Cores.list(cores)));
+            pin(node, cores);
+        }
+        run.faults().stop(servers);
+        run.recover();
+        Cores.pin(ProcessHandle.current(), all.subList(generatorFrom, restFrom));
+    }
+
+    /** Runs a job, with its parallel streams and the threads that it starts, away from the generator's cores. */
+    void elsewhere(Runnable job) {
+        Heavy.inBackground(() -> {
+            Tools.run("taskset", "-p", "-c", Cores.list(rest), thisThread());
+            try (ForkJoinPool inheriting = new ForkJoinPool(rest.size())) {
+                return CompletableFuture.runAsync(job, inheriting);
+            }
+        }).join().join();
+    }
+
+    private static String thisThread() {
+        try {
+            return String.valueOf(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void pin(LocalNode node, List<Integer> cores) {
+        node.process().ifPresent(process -> Cores.pin(process, cores));
+    }
+
+    @Override
+    public void close() {
+        Cores.pin(ProcessHandle.current(), all);
+        for (LocalNode node : run.bed().nodes()) {
+            run.bed().wrap(node, List.of());
+            pin(node, all);
+        }
+    }
+}
