@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tarn.bench.ProcStatus;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,11 +28,7 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
 
     /** The CPUs that this process may use. */
     public static List<Integer> allowed() {
-        String list = status().stream()
-                .filter(line -> line.startsWith(ALLOWED))
-                .findFirst()
-                .orElseThrow()
-                .substring(ALLOWED.length());
+        String list = ProcStatus.read("self", ALLOWED);
         return Splitter.on(',')
                 .trimResults()
                 .splitToStream(list)
@@ -43,21 +39,8 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
                 .toList();
     }
 
-<<<<<<< HEAD
     static int neededFor(int servers) {
         return servers + 2;
-=======
-    private static List<String> status() {
-        try {
-            return Files.readAllLines(Path.of("/proc/self/status"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    static int neededFor(Shape shape) {
-        return shape.servers() + 2;
->>>>>>> 9b55602 (wip)
     }
 
     /** The servers get the CPUs that devices interrupt least. The disk's would pay for every fsync of the log. */

@@ -63,5 +63,4 @@ final class Footprint {
     private static String pid(LocalNode node) {
         return String.valueOf(node.process().orElseThrow().pid());
     }
-
-
+}

@@ -9,7 +9,6 @@ import dev.tarn.proto.Quota;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
-import dev.tarn.verify.chaos.bed.Tools;
 import dev.tarn.verify.history.Promise;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +55,8 @@ final class Overload {
     static void threefold(Run run) {
         Workload data = Workload.of(DATA);
         try (Heavy loud = new Heavy(run, "loud", data, CLIENTS);
-                Heavy quiet = new Heavy(run, "quiet", data, 1); Pinning pinning = new Pinning(run)) {
+                Heavy quiet = new Heavy(run, "quiet", data, 1);
+                Pinning pinning = new Pinning(run)) {
             loud.start(data.at(5 * FIRST_RATE, 10)).join();
             run.excuse(Promise.SERVED, Heavy.REGION);
             pinning.serversShareOneCore();

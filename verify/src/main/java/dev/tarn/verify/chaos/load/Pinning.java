@@ -60,16 +60,19 @@ final class Pinning implements AutoCloseable {
     /** Runs a job, with its parallel streams and the threads that it starts, away from the generator's cores. */
     void elsewhere(Runnable job) {
         Heavy.inBackground(() -> {
-            Tools.run("taskset", "-p", "-c", Cores.list(rest), thisThread());
-            try (ForkJoinPool inheriting = new ForkJoinPool(rest.size())) {
-                return CompletableFuture.runAsync(job, inheriting);
-            }
-        }).join().join();
+                    Tools.run("taskset", "-p", "-c", Cores.list(rest), thisThread());
+                    try (ForkJoinPool inheriting = new ForkJoinPool(rest.size())) {
+                        return CompletableFuture.runAsync(job, inheriting);
+                    }
+                })
+                .join()
+                .join();
     }
 
     private static String thisThread() {
         try {
-            return String.valueOf(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName());
+            return String.valueOf(
+                    Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

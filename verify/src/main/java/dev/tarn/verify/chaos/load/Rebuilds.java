@@ -47,7 +47,8 @@ final class Rebuilds {
         String drained = REGIONS.getLast();
         Admin admin = run.client(Heavy.REGION).admin();
         try (Heavy read = new Heavy(run, "read", workload, CLIENTS);
-                Heavy pushed = new Heavy(run, "pushed", other, 0); Pinning pinning = new Pinning(run)) {
+                Heavy pushed = new Heavy(run, "pushed", other, 0);
+                Pinning pinning = new Pinning(run)) {
             pinning.separateMachines();
             CompletableFuture<List<WindowReport>> load = read.startWithProbe(workload);
             run.sleep((WARMUP_SECONDS + DRAIN_SECOND) * 1000L);
@@ -82,8 +83,9 @@ final class Rebuilds {
         for (; !rebuiltMs.isDone(); pushes++) {
             push.run();
         }
-        String size =
-                format("%d replicas and %.1f GB in %.1f s, beside %d pushes", lost.size(), bytes(lost) / 1e9, rebuiltMs.join() / 1e3, pushes);
+        String size = format(
+                "%d replicas and %.1f GB in %.1f s, beside %d pushes",
+                lost.size(), bytes(lost) / 1e9, rebuiltMs.join() / 1e3, pushes);
         run.mark("Rebuilt " + size);
         run.demand().that("All is rebuilt", true, size);
         long reread = (long) (rereadBytes(run) - rereadBefore);
@@ -111,7 +113,9 @@ final class Rebuilds {
                     && watch.elapsed().toMillis() < PATIENCE_MS) {
                 run.sleep(POLL_MS);
             }
-            run.mark(format("%.0f%% is copied after %,d ms", 100 * share, watch.elapsed().toMillis()));
+            run.mark(format(
+                    "%.0f%% is copied after %,d ms",
+                    100 * share, watch.elapsed().toMillis()));
         }
         awaitServing(run, victim, lost.size());
         double rate = bytes(lost) * 1e3 / (double) watch.elapsed().toMillis();
