@@ -38,8 +38,8 @@ public final class ServerNode implements RunningNode {
         Resources resources = new Resources(
                 loop,
                 log,
-                lane(cluster, "live", Thread.NORM_PRIORITY),
-                lane(cluster, "bulk", Thread.MIN_PRIORITY),
+                lane(cluster, "live", 1, Thread.NORM_PRIORITY),
+                lane(cluster, "bulk", THREADS_PER_POOL / 2, Thread.MIN_PRIORITY),
                 pool("slow", Thread.MIN_PRIORITY),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
@@ -68,8 +68,8 @@ public final class ServerNode implements RunningNode {
         }
     }
 
-    private Resources.Lane lane(ClusterConfig cluster, String name, int priority) {
-        NettyTransport transport = new NettyTransport(cluster, 1);
+    private Resources.Lane lane(ClusterConfig cluster, String name, int socketThreads, int priority) {
+        NettyTransport transport = new NettyTransport(cluster, socketThreads);
         parts.register(transport::close);
         return new Resources.Lane(transport, pool(name, priority));
     }

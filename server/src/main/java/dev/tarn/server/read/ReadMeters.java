@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 
 /** What the read path counts. */
 final class ReadMeters {
+    private static final int FEWEST_FOR_P90 = 10;
+
     final Counter shed;
     final Counter cold;
     final Counter coldKeys;
@@ -22,6 +24,7 @@ final class ReadMeters {
     private final Counter bytes;
     private final Timer latency;
     private final TimeWindowPercentileHistogram recentMicros;
+    private long countAtLastCall;
 
     ReadMeters(MeterRegistry registry) {
         clock = registry.config().clock();
@@ -39,7 +42,7 @@ final class ReadMeters {
         recentMicros = new TimeWindowPercentileHistogram(
                 clock,
                 DistributionStatisticConfig.builder()
-                        .percentiles(0.99)
+                        .percentiles(0.5, 0.9, 0.99)
                         .expiry(Duration.ofSeconds(2))
                         .bufferLength(2)
                         .build()
@@ -61,7 +64,15 @@ final class ReadMeters {
         recentMicros.recordLong(nanos / 1000);
     }
 
+    /** With few reads since the last call it is a lower percentile, since theirs would be the one slowest read. */
     long p99Micros() {
-        return (long) recentMicros.takeSnapshot(0, 0, 0).percentileValues()[0].value();
+        long count = latency.count();
+        long reads = count - countAtLastCall;
+        countAtLastCall = count;
+        int percentile = reads < FEWEST_FOR_P90 ? 0 : reads < 10 * FEWEST_FOR_P90 ? 1 : 2;
+        return (long) recentMicros
+                .takeSnapshot(0, 0, 0)
+                .percentileValues()[percentile]
+                .value();
     }
 }
