@@ -35,3 +35,11 @@ replies, and leaves out encoding, sockets and values.
 
 On a simulated clock (`ReadTest`), a paused, limping, dead or unready server delays fewer than 5 of 2,000 reads, none
 to 10 ms.
+
+## Stale answers
+
+`disk-full` once broke Fresh on an overloaded machine. A stale answer was set aside only once a request, and only for a
+replica that was untried and not suspected. But a server with a full disk has little to do: when the others were slow, the
+hedge reached it last, and its answer won. A client test with two slow replicas and a quick stale one showed a 60 s lag;
+the failed run itself was not kept. Now slowness doesn't count against a neighbour, only known lag or being down, and time
+bounds the search. When all replicas lag, each is marked by its first answer, so reads stay at one call.

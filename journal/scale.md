@@ -44,5 +44,5 @@ The last figure is with 30–80 ms and other machines, so it is not a controlled
   each core and the tunnels at the rest. Servers shed parts independently, so at a fan-out of 55 a small share shed fails nearly every
   batch-get, and failover after silence is outside the retry budget. Which matters more was not measured. Shedding by a
   priority that all parts of a request share, or admission in the client, would be the next things to try.
-- **Writes stalled for 11.5 s** when the region that led Kafka's quorum was lost at 3 × 40. It was not reproduced at 3 × 200.
+- **Writes stalled for 11.5 s** when the region that led Kafka's quorum was lost at 3 × 40. See [log failover](log-failover.md).
 - The rehearsal's history at 3 × 10 was lost before it was checked, and no peak was measured at that size.
