@@ -34,15 +34,15 @@ fold orders the two. Only the last 1,024 retired ids are remembered.
 **The planner is a pure function, run again on each change.** It plans all moves and starts those within the budget.
 Planning within the budget would hand a busy server's share to others, to be moved again.
 
-**Replicas go to neighbours on a ring.** Partitions then share replica sets (30 servers and 90 partitions give 10 sets), so
-a third of the servers can answer a whole batch. Random sets would spread a rebuild over more sources, at the price of more
+**Partitions share replica sets** (30 servers and 90 partitions give 10 sets), so a third of the servers can answer a
+whole batch; see [fan-out](fan-out.md). Random sets would spread a rebuild over more sources, at the price of more
 messages for each batch-get. Rendezvous hashing needs no state, but with three partitions a server it is far from even.
 
 ## What failed
 
 The property test for moves found 12 copies for a minimum of 9, on going from 9 servers to 8. The first guess was a greedy
 choice of targets, and a second pass over them didn't cure it. The cause was the shared sets: a lost server's two mates
-already hold all its partitions, so they can take none, and evening that out costs about 2/(n-1) more. Rings of up to 15
+already hold all its partitions, so they can take none, and evening that out costs about 2/(n-1) more. Rings of fewer than 12
 servers now shift by one on each lap.
 
 The second pass stayed, since it helps elsewhere. Over 6,000 random additions, drains and losses, 4 exceeded 1.2 times the
@@ -88,11 +88,35 @@ average of 60 to 170, so they show direction only.
 | A client rebuilt a dataset's whole route for any change, under the lock that reads take | 56 ms a change | Unchanged partitions are reused: 5 ms |
 
 Three more were changed on arithmetic alone. A controller would have sent 3 MB to each of 1,500 servers, which takes 36 s
-at 1 Gbit/s against a timeout of 1.5 s; so 40 relays hand the state on, and large answers are rationed. Compression was the
-other option, and would gain little on checksums and offsets. Every server compressed and saved the state twice a second
+at 1 Gbit/s against a timeout of 1.5 s; so 40 relays hand the state on, and large answers are rationed. Every server compressed and saved the state twice a second
 during any change. And every server reported after every change, though only commands and activations are waited for.
 
 A wrong guess: spreading the fallback peers, so that each server asked its own neighbours. The simulation showed servers
 that stayed stale after the controllers were back, probably by following each other in chains. All ask in one order again.
 
-Still open: a start of all servers with no saved state flaps for a while, and the fold's copy of the server map remains.
+## Crowds
+
+**150 deaths at once took 2.5 s in one run and 3.1 s in the next.** Reports are spread over half a second, so the deaths are
+found out over half a second. The first plan covered some of them, and its size set the distance to the next. The
+controller now waits, for at most 0.7 s, while other servers are about to be found down, and plans once. A shorter
+timeout would have met the target too, at the price of more false deaths; it was not tried.
+
+**A start of all servers with no saved state flapped.** On 8 busy cores:
+
+| | Until all are up | Control records |
+|---|---|---|
+| Before | 29 s | 705 |
+| The state compressed, and no placement while a crowd returns | 18 s | 386 |
+| Relays pass on the bytes that they got | 7.7 s | 242 |
+
+Compression had been dismissed as useless on checksums and offsets. Most of the state is servers' names, and 3.0 MB became
+0.62 MB; the benchmark's offsets are all alike, so a real state will shrink less. After that no server flapped, but a trace
+showed the servers' process busy throughout: each of 120 relays compressed the state anew every second.
+
+The fold's copy of the server map for each record remains.
+
+## A drained server keeps its replicas for 30 s
+
+A drain is mostly the first step of a restart. While its replicas moved at once, clients could return only after they had
+been copied back: 1.5 to 2.3 s with tiny data, and as long as a rebuild with real data. With the same wait as for a server
+that is down, they return in 0.4 to 0.5 s. A drain for good starts 30 s later, which is little beside the copies.
