@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -33,6 +34,8 @@ final class Appender implements AutoCloseable {
     private static final long MAX_WAITING_BYTES = 2L * Limits.REQUEST_BYTES;
     private static final int OVERHEAD_BYTES = 128;
     private static final long RETRY_MS = 2;
+    private static final long LONGEST_RETRY_MS = 100;
+    private static final int WAIT_PER_RETRY = 20;
     private static final long IDLE_MS = 200;
 
     private final Lane lane;
@@ -51,6 +54,8 @@ final class Appender implements AutoCloseable {
     private @Nullable Producer<byte[], byte[]> producer;
     private final StallWatch stalls;
     private RetryCount retries = RetryCount.UNKNOWN;
+    /** When the producer last took a record, or there was none to offer. */
+    private long flowingNanos = System.nanoTime();
 
     Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this.lane = lane;
@@ -97,14 +102,22 @@ final class Appender implements AutoCloseable {
     }
 
     private void lineUpArrivals() throws InterruptedException {
-        long waitMs = lines.isEmpty() ? IDLE_MS : RETRY_MS;
-        Append append = arrivals.poll(waitMs, TimeUnit.MILLISECONDS);
+        Append append = arrivals.poll(lines.isEmpty() ? IDLE_MS : retryMs(), TimeUnit.MILLISECONDS);
+        if (lines.isEmpty()) {
+            flowingNanos = System.nanoTime();
+        }
         for (int left = arrivals.size(); append != null; append = left-- > 0 ? arrivals.poll() : null) {
             if (append != wakeUp) {
                 lines.computeIfAbsent(append.record.topic(), unused -> new ArrayDeque<>())
                         .add(append);
             }
         }
+    }
+
+    /** Each refusal costs an exception and wakes the producer, which through an outage would take a tenth of a core. */
+    private long retryMs() {
+        long stuckMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - flowingNanos);
+        return Longs.constrainToRange(stuckMs / WAIT_PER_RETRY, RETRY_MS, LONGEST_RETRY_MS);
     }
 
     private void send(Queue<Append> line) {
@@ -114,6 +127,7 @@ final class Appender implements AutoCloseable {
             }
             Exception refusal = offer(append);
             if (refusal == null) {
+                flowingNanos = System.nanoTime();
                 waitingBytes.addAndGet(-append.bytes());
                 stalls.sent(append.record.topic(), append.result);
                 pace(append);

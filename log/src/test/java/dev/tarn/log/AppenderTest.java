@@ -2,10 +2,18 @@ package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Sensor;
@@ -29,6 +37,31 @@ class AppenderTest {
             assertThat(denied(appender, retries::record)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
             assertThat(denied(appender, () -> {})).isEqualTo(ErrorCode.FORBIDDEN);
         }
+    }
+
+    @Test
+    void aRecordThatTheProducerKeepsRefusingIsOfferedEverLessOftenAndStillSaved() {
+        AtomicInteger offers = new AtomicInteger();
+        Stopwatch outage = Stopwatch.createStarted();
+        MockProducer<byte[], byte[]> recovering =
+                new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                    @Override
+                    public synchronized Future<RecordMetadata> send(
+                            ProducerRecord<byte[], byte[]> record, Callback callback) {
+                        offers.incrementAndGet();
+                        if (outage.elapsed().toMillis() < 1_000) {
+                            callback.onCompletion(null, new TimeoutException("No metadata"));
+                        } else {
+                            RecordMetadata saved = new RecordMetadata(new TopicPartition("topic", 0), 7, 0, 0, 0, 0);
+                            CompletableFuture.runAsync(() -> callback.onCompletion(saved, null));
+                        }
+                        return new CompletableFuture<>();
+                    }
+                };
+        try (Appender appender = new Appender(Lane.LIVE, () -> recovering, null)) {
+            assertThat(appender.append("topic", 0, new byte[1]).join().offset()).isEqualTo(7);
+        }
+        assertThat(offers).hasValueLessThan(150);
     }
 
     private ErrorCode denied(Appender appender, Runnable meanwhile) throws InterruptedException {
