@@ -21,6 +21,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FetchBase;
+import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
@@ -162,6 +163,11 @@ class SecurityIT {
                     reader,
                     server,
                     call.setFetchBase(FetchBase.newBuilder().setDatasetId(otherId))
+                            .build()));
+            assertForbidden(call(
+                    reader,
+                    server,
+                    call.setFetchCoding(FetchCoding.newBuilder().setDatasetId(otherId))
                             .build()));
             assertForbidden(call(
                     admin,

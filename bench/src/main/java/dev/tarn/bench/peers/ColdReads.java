@@ -14,12 +14,14 @@ import dev.tarn.local.NodeOptions;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,22 +39,29 @@ public final class ColdReads {
     private static final double SKEW = 0.99;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** The last two figures cover all of the step's traffic, and all reads of the machine's disks. */
-    public record Step(String name, WindowReport window, double coldShare, double diskReadsPerColdKey) {
+    /**
+     * The last three figures cover all of the step's traffic.
+     *
+     * @param diskReadsPerColdKey of the whole machine, as Linux doesn't count them by process
+     * @param diskBytesPerColdKey of the server alone
+     */
+    public record Step(
+            String name, WindowReport window, double coldShare, double diskReadsPerColdKey, long diskBytesPerColdKey) {
         public static final String HEADING =
-                "                        keys/s  p50 ms  p99 ms failed  cold  disk reads per cold key";
+                "                        keys/s  p50 ms  p99 ms failed  cold  per cold key: disk reads   bytes";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-21s %,8d %7.2f %7.2f %6d %4.0f%% %24.2f",
+                    "%-21s %,8d %7.2f %7.2f %6d %4.0f%% %25.2f %7d",
                     name,
                     window.keysPerSecond(),
                     window.p50Ms(),
                     window.p99Ms(),
                     window.failedReads() + window.wrongReads(),
                     coldShare * 100,
-                    diskReadsPerColdKey);
+                    diskReadsPerColdKey,
+                    diskBytesPerColdKey);
         }
     }
 
@@ -71,8 +80,10 @@ public final class ColdReads {
      * Measures reads of more data than fits in memory.
      *
      * @param cgroup the directory of an empty cgroup that has a memory limit
+     * @param peak whether to search for the highest rate too
      */
-    public static List<Step> run(Path cgroup, Consumer<String> progress) throws IOException, InterruptedException {
+    public static List<Step> run(Path cgroup, boolean peak, Consumer<String> progress)
+            throws IOException, InterruptedException {
         long limit = memoryLimit(cgroup);
         int keys = (int) (DATA_OVER_MEMORY * limit / VALUE_BYTES.mean());
         Cores cores = Cores.divide(Cores.allowed(), 1);
@@ -92,14 +103,14 @@ public final class ColdReads {
                 new ProcessBuilder("sync", "--file-system", dir.toString())
                         .start()
                         .waitFor();
-                return new ColdReads(server, target, progress).measure(keys);
+                return new ColdReads(server, target, progress).measure(keys, peak);
             }
         } finally {
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private List<Step> measure(int keys) throws IOException {
+    private List<Step> measure(int keys, boolean peak) throws IOException {
         Workload uniform = workload(keys, 0);
         Workload skewed = workload(keys, SKEW);
         progress.accept("Warming up");
@@ -115,7 +126,9 @@ public final class ColdReads {
             beside.join();
             return window;
         });
-        step("Zipf 0.99, peak", () -> new RateSearch(skewed, target, progress).peak(4 * READS_PER_SECOND));
+        if (peak) {
+            step("Zipf 0.99, peak", () -> new RateSearch(skewed, target, progress).peak(4 * READS_PER_SECOND));
+        }
         return steps;
     }
 
@@ -123,11 +136,18 @@ public final class ColdReads {
         double keys = -Meters.sum(server, "tarn_read_keys_total");
         double coldKeys = -Meters.sum(server, "tarn_read_cold_keys_total");
         long reads = -diskReads();
+        long bytes = -serverDiskBytes();
         WindowReport window = run.get();
+        bytes += serverDiskBytes();
         reads += diskReads();
         keys += Meters.sum(server, "tarn_read_keys_total");
         coldKeys += Meters.sum(server, "tarn_read_cold_keys_total");
-        Step step = new Step(name, window, coldKeys / keys, reads / Math.max(1, coldKeys));
+        Step step = new Step(
+                name,
+                window,
+                coldKeys / keys,
+                reads / Math.max(1, coldKeys),
+                Math.round(bytes / Math.max(1, coldKeys)));
         steps.add(step);
         progress.accept(step.line());
     }
@@ -152,6 +172,13 @@ public final class ColdReads {
                 Load.WINDOW_SECONDS,
                 List.of(),
                 List.of());
+    }
+
+    private long serverDiskBytes() throws IOException {
+        Properties counts = new Properties();
+        counts.load(new StringReader(Files.readString(
+                Path.of("/proc/" + server.process().orElseThrow().pid() + "/io"))));
+        return Long.parseLong(counts.getProperty("read_bytes"));
     }
 
     private static long diskReads() throws IOException {
