@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,23 @@ class KafkaLogIT {
                 Log.Cursor busy = log.open(topic, 1, 0, LogRecord.NO_EPOCH)) {
             assertThat(read(busy, 40)).hasSize(40);
             assertThat(idle.next().get()).hasSizeLessThan(20);
+        }
+    }
+
+    @Test
+    void aPushIsLedFromItsOwnRegion() throws Exception {
+        Topic topic = Topic.batch(8, 8);
+        admin.create(topic, 6, "west").get();
+        for (int partition = 0; partition < 6; partition++) {
+            log.append(topic, partition, new byte[1]).get();
+        }
+        String name = new KafkaLayout(cluster.config).name(topic);
+        try (Admin kafka = new KafkaClients(cluster.config).admin()) {
+            LogCluster.eventually(
+                    "west leads",
+                    () -> kafka.describeTopics(List.of(name)).allTopicNames().get().get(name).partitions().stream()
+                            .allMatch(partition ->
+                                    "west".equals(partition.leader().rack())));
         }
     }
 

@@ -23,6 +23,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -45,16 +46,26 @@ class TransportTest {
         return size == NEVER_ANSWERED
                 ? new CompletableFuture<>()
                 : CompletableFuture.supplyAsync(() -> Reply.newBuilder()
-                        .setStreamFeed(StreamFeed.newBuilder().setChunk(ByteString.copyFrom(new byte[(int) size])))
+                        .setStreamFeed(StreamFeed.newBuilder().setChunk(noise((int) size)))
                         .build());
     }
 
+    private static ByteString noise(int size) {
+        byte[] bytes = new byte[size];
+        new SplittableRandom(size).nextBytes(bytes);
+        return ByteString.copyFrom(bytes);
+    }
+
     private CompletableFuture<Integer> ask(NettyTransport caller, long size, long timeoutMs) {
+        return fetch(caller, size, timeoutMs).thenApply(ByteString::size);
+    }
+
+    private CompletableFuture<ByteString> fetch(NettyTransport caller, long size, long timeoutMs) {
         Call call = Call.newBuilder()
                 .setFetchStream(FetchStream.newBuilder().setFrom(size))
                 .build();
         return caller.call("127.0.0.1:" + port, call, timeoutMs)
-                .thenApply(reply -> reply.getStreamFeed().getChunk().size());
+                .thenApply(reply -> reply.getStreamFeed().getChunk());
     }
 
     private static TarnException failureOf(CompletableFuture<?> future) {
@@ -103,6 +114,15 @@ class TransportTest {
         assertThat(replies.stream().map(CompletableFuture::join))
                 .isEqualTo(IntStream.range(0, 2000).boxed().toList());
         assertThat(ask(transport, 20 << 20, 30_000).join()).isEqualTo(20 << 20);
+    }
+
+    @Test
+    void largeRepliesAmongSmallOnesArriveWholeAndKeepTheirBytes() {
+        List<Integer> sizes = List.of(3 << 20, 5, 64 << 10, (64 << 10) - 20, 1 << 20, 0, 700_000, 9);
+        List<CompletableFuture<ByteString>> replies =
+                sizes.stream().map(size -> fetch(transport, size, 30_000)).toList();
+        assertThat(replies.stream().map(CompletableFuture::join).toList())
+                .isEqualTo(sizes.stream().map(TransportTest::noise).toList());
     }
 
     @Test
