@@ -22,14 +22,39 @@ them all. One that halted because the log lost records is never replaced, since 
 The planner is a pure function and would choose the broken server again, as the emptiest. So that server gets nothing
 new for 10 min.
 
-## What the scenarios showed
+## A drained server keeps its replicas for 30 s
+
+A drain used to empty the server at once. Most drains are for a restart, and after one, clients returned in 1.5 to 2.3 s
+even with tiny data, against a target of 2 s.
+
+| Option | Result |
+|---|---|
+| Forget suspicions sooner in the client. The first guess, tried twice | Little: the server had nothing to serve until it was rebuilt. One rule is left, that a server which enters service starts afresh |
+| Never move a drained server's replicas | A drain is also how a server is emptied for good |
+| **Wait as long as for a server that is down** | Chosen. Clients leave at once, and return in 0.4 to 0.5 s. A longer drain still ends in a rebuild |
+
+## Pacing copies
 
 The figures are in [the manual](../docs/rebuilds.md).
 
-- **Overload needs small servers.** A load generator is no match for servers on the same machine, so the scenario pins
-  four of them to one core. They keep the threads and collector that they chose for many cores, which probably explains
-  a p99 of 5 ms at low load. The rig is thus harsher than a real one-core server.
-- **A quota didn't protect the neighbour.** The servers' core stayed saturated while nearly all reads were refused. The
-  guess, not yet profiled, is that clients retry a refusal on other replicas, and that one refused part wastes the rest.
-- **On a machine that others overload, copies sit at their floor** of 16 MiB/s, since any wait for a core counts as
-  strain. That is as designed, but such a machine can't test the thresholds. They remain guesses.
+| Seen | Cause | Change |
+|---|---|---|
+| An idle rebuild ran at 366 MB/s against a plain copy's 1,698 | The rate began at 128 MiB/s and doubled twice a second. One thread took 1.7 s to receive 1.8 GB, and the seal read everything again | Start at the full rate, receive on several threads, and index while appending |
+| A slow rate came in bursts of 16 MiB | Steps were charged when they ended, so eight started together | Charge in advance |
+| Servers with 20 reads a second held their copies at the floor | The p99 of 40 reads is the slowest one | With few reads, use a lower percentile |
+| A wiped leader read a running push from the log again | Only a peer with the whole base counted as a donor | A peer in the region that has more of it counts too |
+| Read p99 of 5 to 13 ms in a mass rebuild, with the budgets near their floor | Six JVMs started, and a push job ran, on the cores of the measured servers and of the load generator | The scenario gives those their own cores |
+
+## Copies evicted hot pages
+
+The guess was that Linux keeps pages that are used once apart from hot ones. But a copy's pages are written and then read
+by two followers, which makes them look hot. In a 512 MiB cgroup, 250 MiB of mapped data was read at random while a base of
+1.5 GB was appended and each block read twice.
+
+| | Hot reads that went to the disk, while receiving | While sending |
+|---|---|---|
+| Left to the kernel | 52% | 76% |
+| `POSIX_FADV_DONTNEED` behind the copy | None of 150,000 | None |
+
+Always dropping the pages, or direct I/O, would leave each new base cold even where memory is plentiful, so they are dropped
+only while free memory is short. The advice passes over mapped pages, which makes it safe on a base that is being served.
