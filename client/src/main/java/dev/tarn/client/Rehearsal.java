@@ -19,21 +19,21 @@ final class Rehearsal {
     private Rehearsal() {}
 
     /** Blocks. Only a process's first client needs the reads that go to stand-ins. */
-    static void run(String dataset, Reader real, Function<Transport, Reader> newReader, Duration timeout) {
+    static void run(RawDataset real, Function<Transport, RawDataset> over, Duration timeout) {
         if (!PROCESS_IS_WARM.getAndSet(true)) {
-            Reader standIn = newReader.apply(new StandInServers());
+            RawDataset standIn = over.apply(new StandInServers());
             List<byte[]> keys = IntStream.range(0, KEYS)
                     .mapToObj(i -> new byte[1 + i % LONGEST_KEY])
                     .toList();
             for (int i = 0; i < READS; i++) {
-                read(standIn, dataset, keys, timeout);
+                read(standIn, keys, timeout);
             }
         }
-        read(real, dataset, List.of(new byte[1]), timeout);
+        read(real, List.of(new byte[1]), timeout);
     }
 
-    private static void read(Reader reader, String dataset, List<byte[]> keys, Duration timeout) {
+    private static void read(RawDataset dataset, List<byte[]> keys, Duration timeout) {
         ReadOptions options = ReadOptions.in(new Session()).withTimeout(timeout);
-        TarnClient.await(reader.read(dataset, unused -> keys, null, options).handle((result, failure) -> true));
+        TarnClient.await(dataset.getAllAsync(keys, options).handle((result, failure) -> true));
     }
 }

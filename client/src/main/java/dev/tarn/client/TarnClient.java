@@ -81,13 +81,13 @@ public final class TarnClient implements AutoCloseable {
     }
 
     private void rehearse(String region) {
-        Function<Transport, Reader> newReader = transport -> {
-            Router router = new Router(region, new Peers(region, loop, transport), control.follower);
-            return new Reader(loop, transport, control, router, lifetime, 0);
-        };
-        control.state().getDatasetsMap().keySet().stream()
-                .findAny()
-                .ifPresent(name -> Rehearsal.run(name, reader, newReader, Duration.ofMillis(WARM_UP_MS)));
+        control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
+            Function<Transport, RawDataset> over = transport -> {
+                Router router = new Router(region, new Peers(region, loop, transport), control.follower);
+                return new RawDataset(name, new Reader(loop, transport, control, router, lifetime, 0), writer);
+            };
+            Rehearsal.run(raw(name), over, Duration.ofMillis(WARM_UP_MS));
+        });
     }
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */
