@@ -39,5 +39,17 @@ HTTP's median over the Java client's, one run each on different busy machines:
 | 100 × 1 KB records | 4.5 | 3.5 |
 | 100 × 15 KB records | 2.9 | 2.0 |
 
-Floats remain the widest gap: Jackson took 85 ns for each, and a `StringBuilder` 63. A printer of our own for floats
-without an exponent matched Jackson on every one of them, but took 62 ns, so we dropped it.
+Floats remain the widest gap: 100 records of 128 floats are 12,800 numbers to print. These are the best of 60 rounds over
+131,072 Gaussian floats, through a Jackson generator into memory:
+
+| Printer | ns a float | HTTP's median over the Java client's, 100 × 1 KB records | Kept |
+|---|--:|--:|---|
+| Jackson's `writeNumber` | 63 | | No |
+| The JDK's `StringBuilder`, copied in by Jackson | 52 | 3.3, 3.8, 3.5 | No |
+| The same, written past Jackson's buffer | 44 | Not measured | Yes |
+| Our own digits, at commit `017ae19` | 21 | 2.6, 2.4, 2.5 | No |
+
+The ratios are from three alternating runs on a quiet 32-core machine, where the medians were 1,704 and 1,274 µs. Our own
+printer used that from 0.001 to 10 million, a float times the power of ten that it needs is exact as a double, and it matched
+the JDK's text for every float. But printing numbers is a library's job, and 90 lines of bit tricks are not worth owning for a
+quarter of one answer's time. A binary form of vectors would avoid the work altogether, and is not built.

@@ -14,7 +14,7 @@ final class JsonWriter {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final int FLOATS_AT_ONCE = 256;
-    private static final int MIN_BYPASSING_BYTES = 128;
+    private static final int MIN_BYPASSING_CHARS = 128;
 
     private JsonWriter() {}
 
@@ -104,27 +104,32 @@ final class JsonWriter {
         json.writeEndArray();
     }
 
-    /** Jackson would make a string of each float, and then copy it by the character. */
+    /** Jackson would make a string of each float, and embeddings are most of the work in a large answer. */
     private static void writeFloats(int count, Cursor in, JsonGenerator json) throws IOException {
-        byte[] text = new byte[Math.min(count, FLOATS_AT_ONCE) * FloatText.MAX_BYTES];
         for (int left = count; left > 0; left -= FLOATS_AT_ONCE) {
-            int end = 0;
-            for (int i = Math.min(left, FLOATS_AT_ONCE); i > 0; i--) {
-                end = FloatText.write(in.readFloat(), text, end);
-                text[end++] = ',';
+            int now = Math.min(left, FLOATS_AT_ONCE);
+            StringBuilder text = new StringBuilder(now * 12);
+            for (int i = 0; i < now; i++) {
+                float value = in.readFloat();
+                if (Float.isFinite(value)) {
+                    text.append(value).append(',');
+                } else {
+                    text.append('"').append(value).append("\",");
+                }
             }
-            writeRawValue(text, end - 1, json);
+            writeRawValue(text.substring(0, text.length() - 1), json);
         }
     }
 
-    private static void writeRawValue(byte[] ascii, int length, JsonGenerator json) throws IOException {
-        if (json.getOutputTarget() instanceof OutputStream out && length >= MIN_BYPASSING_BYTES) {
+    /** Jackson would copy a long text by the character. */
+    private static void writeRawValue(String ascii, JsonGenerator json) throws IOException {
+        if (json.getOutputTarget() instanceof OutputStream out && ascii.length() >= MIN_BYPASSING_CHARS) {
             // The empty value brings the comma that may be due.
             json.writeRawValue("");
             json.flush();
-            out.write(ascii, 0, length);
+            out.write(ascii.getBytes(StandardCharsets.ISO_8859_1));
         } else {
-            json.writeRawValue(new String(ascii, 0, length, StandardCharsets.US_ASCII));
+            json.writeRawValue(ascii);
         }
     }
 
