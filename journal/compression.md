@@ -1,19 +1,40 @@
-# Compression is not built
+# Compression: the dictionary lives in the base
 
-At 15 KB a value, a server's time goes to moving bytes, so sending fewer is the only large gain. We tried zstd at level 3,
-decoded in the client, in `trials/run ZstdTrial` at commit `3dde0a3`. The figures are in
+At 15 KB a value, a server's time goes to moving bytes, so sending fewer is the only large gain. A trial
+(`trials/run ZstdTrial` at commit `3dde0a3`, zstd at level 3) showed what a trained dictionary adds:
+
+| 15 KB records | Coding | Ratio | µs to compress | µs to decode |
+|---|---|--:|--:|--:|
+| Named features | zstd | 2.85 | 70 | 23 |
+| | With a 110 KiB dictionary | 4.29 | 49 | 20 |
+| Ids and floats | zstd | 1.06 | 24 | 18 |
+| | With a dictionary | 1.07 | 29 | 18 |
+
+The last rows are why a value that shrinks by less than an eighth is stored as it is. The product's figures are in
 [docs/performance-features.md](../docs/performance-features.md#compression).
 
-On records that repeat their feature names, a trained dictionary gave about four times the keys for each server core. But
-the client spent 20 µs on each record to save the server 6, and records of ids and floats hardly shrank. It pays where servers'
-memory or network is the limit. A dataset of bytes can have that gain today, by compressing its own values.
+## Where the setting and the dictionary go
 
-What a product would need, and we had no time to build and test:
-
-| Part | Need |
+| Option | Against it |
 |---|---|
-| The dictionary | In the push's manifest, so that it is activated, kept and rolled back with its version. A client that lacks it waits, as it does for a schema. |
-| Training | A sample before the first task writes, which for Spark is another pass. |
-| Streamed writes | All versions share them, so they can't use a version's dictionary. Each answer must say how it is coded. |
-| Scores, projections and partial updates | The server must decode the record: 20 µs, against under 2 for a score today. |
-| Checkpoints and export | Decode, and for a checkpoint encode again. |
+| A dataset's setting | It can change between a push's start and its activation, and a rollback brings back a base of the old setting |
+| The manifest, in the control state | Two kept versions of 100 datasets are 22 MB, which every server and client copies. The whole state of 4,500 servers was about 3 MB. And a reply can come from a version that the client's state doesn't show yet |
+| A reserved key | It takes a key from the user, spoils the key counts, and a second get may read another version than the first |
+| **The first block of each partition's batch log** | 110 KiB a partition, beside gigabytes |
+
+We chose the last. No manifest counts the block, so indexing, digests and export skip it as they do a failed task's blocks,
+and rebuilds copy it with the rest. There is no setting to race the version: the base says what it is. A client asks a replica
+only when a base value starts with zstd's magic number, so plain datasets pay one comparison a value.
+
+## Training
+
+Tasks could each train on their first rows, and let the log's order elect one dictionary. That saves the sampling pass, but the
+smallest task would win, and a thousand tasks would put 110 MB of losers in one partition. So the pusher samples first. Spark
+shows a data frame to a writer only in its older kind of write, which is why `CompressedWrite` is one.
+
+## What it doesn't save
+
+- **Streamed writes stay plain.** All versions share them, so they can't use a version's dictionary. We underrated this: updates
+  aimed at the popular keys soon supply most answers. After 15 s of 1,000 a second, a key cost about 10.7 KB on the wire where it
+  had cost 3.6. zstd without a dictionary would suit them, but each leader would have to decode every write to check it.
+- **Views decode on the server**, about 20 µs a record. Compressing fields apart would avoid that; we didn't try it.
