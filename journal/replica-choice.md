@@ -13,7 +13,7 @@ Only the last was built.
 |---|---|
 | Wait for the controller to call a server down | Takes seconds, and never notices one that limps or that only this client can't reach |
 | The least loaded replica for each key | Spreads a batch over as many servers as possible |
-| Replica groups, as in Venice: a batch stays in one group | Fewest messages on a large cluster, but it constrains placement. Still worth measuring there |
+| Replica groups, as in Venice: a batch stays in one group | With [slices](fan-out.md) the greedy cover sends as few messages, and one slow server doesn't spoil a whole group |
 | Hedge after a fixed delay, and remember nothing | Every request to a paused server pays the delay, and soon spends the budget |
 | **Penalties from what the client sees, a greedy cover among equals, and probes off the request path** | |
 

@@ -34,15 +34,23 @@ two brokers replicate all that they share through the same fetcher.
 
 The last figure is with 30–80 ms and other machines, so it is not a controlled comparison.
 
+## Two hundred real servers on one machine
+
+Twelve servers hide any cost that each pays alone. `tarn chaos --servers 68` found two.
+
+**After a power loss the log took minutes to start.** Its nodes kept losing sight of each other, since their calls
+timed out on a saturated machine. The first guess was Kafka's clients reconnecting without pause, but against a socket that
+closes at once they made 3 connections a second. The same trial showed a waiting append using 11% of a core: it was offered
+to the producer every 2 ms, and each refusal is an exception. Offers now slow to one in 100 ms, and the trial uses 3%.
+
+**The client refused 606 of 18,893 reads while a lost region started again.** With 112 JVMs starting, reads took 50 to 170 ms,
+which admission took for a queue of the client's own making, at only 115 reads a second. A modest rate is now always allowed.
+
 ## What did not work
 
-- **Peak per server fell with size** (see docs/scale.md). The keys of a batch-get spread over all servers, so messages per key
-  grew from 0.2 to 0.55. Better placement gains little: if sets of three servers held the same partitions, 100 keys would still reach
-  52 sets. What would help is confining a dataset to groups of servers, each with a whole copy, as Venice's replica
-  groups do. That needs more than three replicas or a cap on a dataset's servers, and is not built.
+- **Peak per server fell with size**, to 33–45% from 40 to 200 servers. See [fan-out](fan-out.md).
 - **Overload collapses.** The first ramp at 3 × 200 used 400 clients, and goodput fell to nothing, with Tarn at a tenth of
   each core and the tunnels at the rest. Servers shed parts independently, so at a fan-out of 55 a small share shed fails nearly every
-  batch-get, and failover after silence is outside the retry budget. Which matters more was not measured. Shedding by a
-  priority that all parts of a request share, or admission in the client, would be the next things to try.
+  batch-get, and failover after silence is outside the retry budget. Which matters more was not measured. This led to
+  admission in the client.
 - **Writes stalled for 11.5 s** when the region that led Kafka's quorum was lost at 3 × 40. See [log failover](log-failover.md).
-- The rehearsal's history at 3 × 10 was lost before it was checked, and no peak was measured at that size.
