@@ -70,7 +70,12 @@ public final class TarnClient implements AutoCloseable {
     }
 
     public static TarnClient connect(ClusterConfig cluster, String region) {
-        TarnClient client = start(cluster, region);
+        return connect(cluster, region, defaultThreads());
+    }
+
+    /** With so many network threads. One is cheapest for each read, while it keeps up. */
+    public static TarnClient connect(ClusterConfig cluster, String region, int threads) {
+        TarnClient client = start(cluster, region, threads);
         try {
             await(client.connected()).rehearse(region);
             return client;
@@ -92,8 +97,18 @@ public final class TarnClient implements AutoCloseable {
 
     /** Returns at once, and connects in the background for as long as it takes. See {@link #ready}. */
     public static TarnClient start(ClusterConfig cluster, String region) {
+        return start(cluster, region, defaultThreads());
+    }
+
+    private static int defaultThreads() {
+        return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    }
+
+    private static TarnClient start(ClusterConfig cluster, String region, int threads) {
         checkRegion(cluster, region);
-        int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+        if (threads < 1) {
+            throw new TarnException(ErrorCode.INVALID, "A client needs at least one network thread");
+        }
         NettyTransport transport = new NettyTransport(cluster, threads);
         Log log = new KafkaLog(cluster, region);
         return new TarnClient(cluster, region, transport.loop(), transport, log, new SecureRandom(), () -> {

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * <p>This is the last resort, as one shed part wastes the rest of its batch-get. Clients keep the queue shorter than
  * this by themselves, unless there are so many that a few reads from each are too much.
  */
-final class Shedder {
+public final class Shedder {
     private static final long TURN_BUDGET_NANOS = 250_000_000;
     /** Long enough for a cold server to work off what piled up during a stall. A shed read may fail; a late one doesn't. */
     private static final long TOLERANCE_NANOS = 4_000_000_000L;
@@ -29,11 +29,17 @@ final class Shedder {
     private int requestsInTurn;
     private long turnStartNanos;
     private long queueSinceNanos;
+    private long lastTurnNanos;
     private boolean turnIsLong;
     private boolean lastTurnWasLong;
 
     static Shedder ofThisLoop() {
         return OF_THREAD.get();
+    }
+
+    /** About how long the gets that this thread now serves have waited for it. */
+    public static long queueNanos() {
+        return ofThisLoop().lastTurnNanos;
     }
 
     /** @param loop runs its tasks after each turn over the sockets */
@@ -50,6 +56,7 @@ final class Shedder {
     }
 
     private void endTurn() {
+        lastTurnNanos = System.nanoTime() - turnStartNanos;
         lastTurnWasLong = turnIsLong;
         requestsInTurn = 0;
     }

@@ -1,6 +1,7 @@
 package dev.tarn.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.net.Shedder;
 import dev.tarn.protocol.get.GetService;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -18,30 +19,33 @@ import org.jspecify.annotations.Nullable;
  * Shares a server's only core in small pieces. Left alone, Linux lets another thread keep it for a whole timer tick,
  * which is most of a read's 5 ms.
  *
- * <p>The feed and the quick compiler get a lower priority, which spreads their bursts out. The optimising compiler runs only while
- * nothing else wants to, so that a read displaces it at once. That alone would leave a busy server in slow code for
- * ever, so while the compiler is starved, reads pause for it after every millisecond.
+ * <p>The feed and the quick compiler get a lower priority, which spreads their bursts out. The optimising compiler runs
+ * only while nothing else wants to, so that a read displaces it at once. That alone could leave a busy server in slow
+ * code for ever. So once reads have been late for a while, they pause for it after every millisecond. Any sooner, and
+ * the pauses themselves would tip a nearly full server over.
  */
 final class LoneCore implements GetService {
     private static final Pattern BACKGROUND_THREAD =
             Pattern.compile("tarn-(server|live|log|caller)|kafka-|C1 Compiler|Notification");
     private static final int BACKGROUND_NICE = 10;
     private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
-    private static final long STARVED_NANOS = WATCH_PERIOD.toNanos() / 100;
+    private static final long LATE_NANOS = 5_000_000;
+    private static final long LATE_FOR_NANOS = 100_000_000;
     private static final int WATCHES_PER_SCAN = 20;
     private static final long READS_TURN_NANOS = 1_000_000;
     private static final long COMPILER_TURN_NANOS = 600_000;
 
     private final GetService reads;
-    private volatile boolean compilerIsStarved;
-    /** A lone core has one network thread, and only that touches this. */
+    private volatile boolean compilerHasWork;
+
+    // A lone core has one network thread, and only that touches these.
     private long turnStartNanos;
+    private long onTimeNanos = System.nanoTime();
+    private boolean late;
 
     // Only the watcher touches these.
     private final Set<Path> known = new HashSet<>();
     private @Nullable Path compiler;
-    private boolean compilerHasWork;
-    private long compilerRanNanos;
 
     private LoneCore(GetService reads) {
         this.reads = reads;
@@ -59,7 +63,7 @@ final class LoneCore implements GetService {
 
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
-        if (compilerIsStarved && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
+        if (late && compilerHasWork && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
             LockSupport.parkNanos(COMPILER_TURN_NANOS);
             turnStartNanos = System.nanoTime();
         }
@@ -69,6 +73,11 @@ final class LoneCore implements GetService {
     @Override
     public void flush() {
         reads.flush();
+        long nowNanos = System.nanoTime();
+        if (Shedder.queueNanos() < LATE_NANOS) {
+            onTimeNanos = nowNanos;
+        }
+        late = nowNanos - onTimeNanos > LATE_FOR_NANOS;
     }
 
     private void watch() {
@@ -77,22 +86,13 @@ final class LoneCore implements GetService {
                 if (round % WATCHES_PER_SCAN == 0) {
                     rankNewThreads();
                 }
-                compilerIsStarved = compiler != null && isStarved(compiler);
+                compilerHasWork = compiler != null
+                        && Files.readString(compiler.resolve("stat")).contains(") R ");
             } catch (IOException _) {
                 // A thread ended meanwhile.
             }
             Uninterruptibles.sleepUninterruptibly(WATCH_PERIOD);
         }
-    }
-
-    /** Pauses would tip a nearly full server over, so they start only once it has no idle time left to give. */
-    private boolean isStarved(Path thread) throws IOException {
-        boolean hadWork = compilerHasWork;
-        long ranBefore = compilerRanNanos;
-        compilerHasWork = Files.readString(thread.resolve("stat")).contains(") R ");
-        String times = Files.readString(thread.resolve("schedstat"));
-        compilerRanNanos = Long.parseLong(times, 0, times.indexOf(' '), 10);
-        return hadWork && compilerHasWork && (compilerIsStarved || compilerRanNanos - ranBefore < STARVED_NANOS);
     }
 
     private void rankNewThreads() throws IOException {

@@ -112,8 +112,7 @@ public final class Peers {
     private Peak measureTarn(Path dir) {
         progress.accept(shape.name() + " on Tarn");
         try (PinnedCluster cluster = new PinnedCluster(dir, cores);
-                TarnTarget target =
-                        new TarnTarget(cluster.start(), PinnedCluster.REGION, "peers", clients(), cluster.measured())) {
+                TarnTarget target = cluster.startWithClients(clients())) {
             Target filled = fill(target);
             cluster.readyForReads();
             long startNanos = System.nanoTime();

@@ -1,9 +1,12 @@
 package dev.tarn.bench.peers;
 
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
+import dev.tarn.log.KafkaLog;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -37,6 +40,17 @@ final class PinnedCluster implements AutoCloseable {
     ClusterConfig start() {
         cluster.up();
         return cluster.config();
+    }
+
+    /** Each client has one network thread, as each of Valkey's has. */
+    TarnTarget startWithClients(int clients) {
+        ClusterConfig config = start();
+        return new TarnTarget(
+                () -> TarnClient.connect(config, REGION, 1),
+                () -> new KafkaLog(config, REGION),
+                "peers",
+                clients,
+                measured);
     }
 
     List<LocalNode> measured() {
