@@ -50,7 +50,7 @@ public final class ServerNode implements RunningNode {
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
         if (Boolean.getBoolean("tarn.rehearse")) {
-            Rehearsal.start(loop);
+            Rehearsal.start(loop, reads);
         }
         GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(

@@ -59,14 +59,12 @@ public final class ExcerptReader {
                 remembered[2 * key] = 0;
             }
         }
-        if (keys > 1 && prefetcher.begin()) {
-            try {
-                for (int key = 0; key < Math.min(keys, LookupBatch.TOUCH_KEYS); key++) {
-                    prefetch(key);
-                }
-            } finally {
-                prefetcher.finish();
+        if (keys > 1) {
+            prefetcher.begin();
+            for (int key = 0; key < Math.min(keys, LookupBatch.TOUCH_KEYS); key++) {
+                prefetch(key);
             }
+            prefetcher.finish();
         }
     }
 

@@ -179,14 +179,12 @@ public final class LookupBatch {
     }
 
     private void searchBase() {
-        if (baseKeys > 1 && prefetcher.begin()) {
-            try {
-                for (int i = 0; i < baseKeys; i++) {
-                    probes[forBase[i]].prefetchBaseSlot(prefetcher);
-                }
-            } finally {
-                prefetcher.finish();
+        if (baseKeys > 1) {
+            prefetcher.begin();
+            for (int i = 0; i < baseKeys; i++) {
+                probes[forBase[i]].prefetchBaseSlot(prefetcher);
             }
+            prefetcher.finish();
         }
         for (int i = 0; i < baseKeys; i++) {
             if (care == Care.TRUSTING) {
@@ -199,18 +197,16 @@ public final class LookupBatch {
 
     /** Pulls the start of each located entry into the processor's cache. Waits for the disk if one is cold. */
     public void touch() {
-        if (count > 1 && prefetcher.begin()) {
-            try {
-                // Each entry's ends come first. Their page walks overlap, where its other lines would queue behind one.
-                for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
-                    probes[i].prefetchEntryEnds(prefetcher);
-                }
-                for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
-                    probes[i].prefetchEntryMiddle(prefetcher);
-                }
-            } finally {
-                prefetcher.finish();
+        if (count > 1) {
+            prefetcher.begin();
+            // Each entry's ends come first. Their page walks overlap, where its other lines would queue behind one.
+            for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
+                probes[i].prefetchEntryEnds(prefetcher);
             }
+            for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
+                probes[i].prefetchEntryMiddle(prefetcher);
+            }
+            prefetcher.finish();
         }
     }
 

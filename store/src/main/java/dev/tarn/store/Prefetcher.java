@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 
 /**
@@ -16,8 +17,10 @@ import java.util.concurrent.locks.StampedLock;
  */
 final class Prefetcher {
     private static final int LINE_BYTES = 64;
-    /** Held shared from begin to finish, so that no address in a list is unmapped. */
-    private static final StampedLock LISTS = new StampedLock();
+    /** Held shared while a list is loaded, so that none of its addresses is unmapped. */
+    static final StampedLock LISTS = new StampedLock();
+    /** Tells that a mapping was closed while a list was being made. */
+    private static final AtomicLong CLOSINGS = new AtomicLong();
     /** The lock lets readers pass a waiting writer, so lists that always overlap would keep it waiting for good. */
     private static final AtomicInteger CLOSERS = new AtomicInteger();
 
@@ -26,24 +29,23 @@ final class Prefetcher {
 
     private long[] addresses = new long[64];
     private int count;
-    private long stamp;
+    private long closingsAtBegin;
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
     private int sum;
 
-    /** Returns once every list that was begun before the call has been loaded. */
+    /** For a mapping that has been marked closed. Returns once no list can load its addresses any more. */
     static void awaitLists() {
+        CLOSINGS.incrementAndGet();
         CLOSERS.incrementAndGet();
         LISTS.unlockWrite(LISTS.writeLock());
         CLOSERS.decrementAndGet();
     }
 
-    /** False if a mapping is being closed. Then skip the rest, which costs only time. */
-    boolean begin() {
+    void begin() {
         count = 0;
-        stamp = CLOSERS.get() == 0 ? LISTS.tryReadLock() : 0;
-        return stamp != 0;
+        closingsAtBegin = CLOSINGS.get();
     }
 
     void add(Mapping mapping, long position, int length) {
@@ -80,19 +82,31 @@ final class Prefetcher {
         }
     }
 
-    /** Waits for the disk if a range is cold. */
-    void finish() {
+    /** Waits for the disk if a range is cold. False if it gave up, as when a mapping is being closed; that costs only time. */
+    boolean finish() {
+        long stamp = CLOSERS.get() == 0 ? LISTS.tryReadLock() : 0;
+        if (stamp == 0) {
+            return false;
+        }
         try {
-            int loaded = 0;
-            for (int i = 0; i < count; i++) {
-                loaded += ALL_MEMORY.get(JAVA_BYTE, addresses[i]);
+            if (CLOSINGS.get() != closingsAtBegin) {
+                return false;
             }
-            sum = loaded;
+            load();
             Mapping.raisePendingFault();
+            return true;
         } catch (InternalError _) {
-            // A file was cut short. The key that is affected fails again when it is read.
+            return false; // A file was cut short. The key that is affected fails again when it is read.
         } finally {
             LISTS.unlockRead(stamp);
         }
+    }
+
+    private void load() {
+        int loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += ALL_MEMORY.get(JAVA_BYTE, addresses[i]);
+        }
+        sum = loaded;
     }
 }

@@ -17,6 +17,7 @@ final class RateSearch {
     private static final int WARMUP_SECONDS = 7;
     private static final int TRIAL_SECONDS = 2;
     private static final int CHANCES = 3;
+    private static final int OVERLOADS = 2;
     private static final double GROWTH = 1.5;
     private static final double PRECISION = 1.07;
     private static final double STEP_DOWN = 0.93;
@@ -65,10 +66,14 @@ final class RateSearch {
 
     /** Further chances keep a hiccup of the machine from ending the search early. */
     private boolean holdsOnce(double rate) {
+        int overloads = 0;
         for (int chance = 0; chance < CHANCES; chance++) {
             WindowReport window = trial(rate, TRIAL_SECONDS);
-            if (holds(window) || window.p50Ms() >= P99_LIMIT_MS) {
-                return holds(window);
+            if (holds(window)) {
+                return true;
+            }
+            if (window.p50Ms() >= P99_LIMIT_MS && ++overloads == OVERLOADS) {
+                return false;
             }
         }
         return false;

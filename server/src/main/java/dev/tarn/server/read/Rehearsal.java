@@ -2,21 +2,23 @@ package dev.tarn.server.read;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.net.RpcServer;
 import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.proto.Version;
-import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.get.GetService;
-import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.HeldVersion;
@@ -28,49 +30,60 @@ import dev.tarn.store.LogClock;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a small, private dataset for the first seconds of a server's life, so that the read path is compiled before
- * traffic comes. It takes the rare branches too: each would otherwise throw the compiled code away when first met.
+ * Reads a small, private dataset over loopback for the first seconds of a server's life, so that the read path is
+ * compiled before traffic comes. It takes the rare branches too, those of a backlog above all. Each would otherwise
+ * throw compiled code away when first met, and so turn a short backlog into a long one.
  */
-public final class Rehearsal implements GetService.Exchange {
+public final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
     private static final long DATASET = 1;
     private static final long VERSION = 1;
     private static final int KEYS = 600;
     private static final long CUT = 20;
     private static final int[] BATCH_KEYS = {1, 1, 1, 1, 2, 3, 10, 100};
-    private static final int ROUNDS = 400;
+    private static final int ROUNDS = 120;
     private static final int REQUESTS_PER_ROUND = 100;
+    private static final int BURST = 2;
+    private static final int ROUNDS_PER_BACKLOG = 10;
+    /** Their replies are more than a socket and its channel hold. */
+    private static final int REQUESTS_PER_BACKLOG = 2000;
+
+    private static final long TIMEOUT_MS = 60_000;
     /** The compiler's time, on a server with one core. */
-    private static final Duration PAUSE = Duration.ofMillis(10);
+    private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final SplittableRandom random = new SplittableRandom(1);
 
     private Rehearsal() {}
 
-    public static void start(Loop loop) {
+    /** It ends early once the real service has traffic, which it would only slow down. */
+    public static void start(Loop loop, ReadService real) {
         Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
             try {
-                run(loop, ROUNDS);
+                run(loop, round -> round < ROUNDS && real.p99Micros() == 0);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
             }
         });
     }
 
-    static void run(Loop loop, int rounds) throws IOException {
+    static void run(Loop loop, IntPredicate goesOn) throws IOException {
         Path dir = Files.createTempDirectory("tarn-rehearsal");
         try (Base base = Base.open(dir.resolve("base"));
                 StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES)) {
@@ -83,7 +96,7 @@ public final class Rehearsal implements GetService.Exchange {
                 MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             rehearsal.read(
-                    new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()), rounds);
+                    new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()), goesOn);
         }
     }
 
@@ -135,20 +148,37 @@ public final class Rehearsal implements GetService.Exchange {
         return catalog;
     }
 
-    private void read(ReadService reads, int rounds) {
-        for (int round = 0; round < rounds; round++) {
-            for (int i = 0; i < REQUESTS_PER_ROUND; i++) {
-                ByteBuf encoded = allocate(0);
-                RequestCodec.write(nextRequest(), encoded);
-                reads.serve(encoded, this);
-                encoded.release();
-                if (random.nextBoolean()) {
-                    reads.flush();
+    private void read(ReadService reads, IntPredicate goesOn) {
+        // Only a caller that knows the id gets past the hello.
+        ClusterConfig own = new ClusterConfig(UUID.randomUUID().toString(), List.of());
+        String host = InetAddress.getLoopbackAddress().getHostAddress();
+        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null);
+        try (RpcServer server = RpcServer.start(own, host, 0, services);
+                NettyTransport caller = new NettyTransport(own, 1)) {
+            String address = HostAndPort.fromParts(host, server.port()).toString();
+            for (int round = 0; goesOn.test(round); round++) {
+                if (round % ROUNDS_PER_BACKLOG == 1) {
+                    List<CompletableFuture<GetReply>> replies = send(caller, address, REQUESTS_PER_BACKLOG);
+                    // Holds up the caller's network thread, so that the replies pile up.
+                    replies.getFirst()
+                            .thenRun(() -> Uninterruptibles.sleepUninterruptibly(PAUSE))
+                            .join();
+                    replies.forEach(CompletableFuture::join);
                 }
+                for (int sent = 0; sent < REQUESTS_PER_ROUND; sent += BURST) {
+                    send(caller, address, 1 + random.nextInt(2 * BURST)).forEach(CompletableFuture::join);
+                }
+                Uninterruptibles.sleepUninterruptibly(PAUSE);
             }
-            reads.flush();
-            Uninterruptibles.sleepUninterruptibly(PAUSE);
         }
+    }
+
+    private List<CompletableFuture<GetReply>> send(NettyTransport caller, String address, int requests) {
+        List<GetRequest> all =
+                Stream.generate(this::nextRequest).limit(requests).toList();
+        return all.stream()
+                .map(request -> caller.get(address, request, TIMEOUT_MS))
+                .toList();
     }
 
     /** A few are ahead of the replica, or of another version. */
@@ -169,20 +199,5 @@ public final class Rehearsal implements GetService.Exchange {
 
     private byte[] value() {
         return new byte[random.nextInt(random.nextInt(10) == 0 ? 3000 : 400)];
-    }
-
-    @Override
-    public ByteBuf allocate(int bytes) {
-        return ByteBufAllocator.DEFAULT.directBuffer(bytes);
-    }
-
-    @Override
-    public void reply(ByteBuf allocated) {
-        allocated.release();
-    }
-
-    @Override
-    public void fail(TarnException failure) {
-        throw failure;
     }
 }

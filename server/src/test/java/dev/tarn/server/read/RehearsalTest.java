@@ -10,7 +10,7 @@ class RehearsalTest {
     @Test
     void noRehearsedReadFails() {
         try (ThreadLoop loop = new ThreadLoop("test")) {
-            assertThatNoException().isThrownBy(() -> Rehearsal.run(loop, 10));
+            assertThatNoException().isThrownBy(() -> Rehearsal.run(loop, round -> round < 3));
         }
     }
 }
