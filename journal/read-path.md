@@ -22,8 +22,35 @@ by a loop, with 2 million keys and 80,000 streamed writes, on a loaded machine.
 | The compiler as `SCHED_IDLE` | | p99 2.2 ms at half load, but a cold server under load stayed interpreted: 144 µs a key | Not alone |
 | The same, with reads pausing 150 µs a millisecond while it has work, and the feed at nice 7 | Single keys held 130,000/s | 150,000/s at p99 2.5 ms, 250,000/s at 5.5 ms | Yes: `LoneCore` |
 
-Not built, for lack of time: sending the checksum for the client to verify, `writev` straight from the mapping, warming the
-compiler before a server takes traffic, a client cache, and copying hot keys to more servers.
+Then a second pass, on a quieter machine. "Saturated" is the server's CPU for each key, kernel included, under a raw client that
+keeps its queue full. Variants were switched every 10 ms inside one process, since two runs differ by more than most gains.
+
+| Step | Before | After | Kept |
+|---|---|---|---|
+| `vmsplice` and `splice` from the mapping, in C: 256 B, 1 KB, 15 KB | 104, 279, 3,145 ns with one copy | 1,438, 1,668, 4,965 | No. Each fragment costs over a microsecond |
+| `writev` from the mapping, in C | The same | 139, 291, 2,996 | No. It would also have to pin mappings while a socket is full |
+| Entries sent as stored and checked by the client; keys sorted by the stream's filter, so that no loop branches on the store | 256 B: 360 to 380 ns in a cluster | 220 to 300 there, and 200 saturated | Yes |
+| Prefetch every entry's ends before any middle | 1 KB: 171 to 230 ns to fetch and copy | 152 to 190. No change at 256 B | Yes |
+| Prefetch all of a 15 KB entry | 6,300 ns | 6,700 | No |
+| libc's `memcpy` by bare address | 197 ns | 186 | No. 5% doesn't pay for losing the segment's checks |
+| Gather 100 KiB, 400 KiB or 1 MiB into one write | 15 KB: 6,280, 6,240 ns | 5,670 | 1 MiB |
+| Look up small requests that arrive together as one batch | Single keys: about 1,200 ns outside the kernel | About 550 | Yes: `ReadGroup` |
+| Ask the kernel about 2,000 keys after a cold one, not 100,000 | A lone miss could cost 100 ms of CPU | 2 ms | Yes |
+
+## The compiler's cliff
+
+With the cost per key halved, the search still ended early. A server that was 55% busy at 1.5 million keys/s collapsed at 2.3,
+for six seconds, at 660 to 1,030 ns a key. The compiler's log showed why. One mapping closed, which threw away the look-up's
+code. The backlog from that took some forty branches of Netty for the first time, and each threw away more.
+
+| Option | Result |
+|---|---|
+| `-XX:PerMethodTrapLimit=0` again | 245 to 265 ns against 200 to 240. No |
+| Pause reads for the compiler whenever it has work | At 85% load the pauses alone caused a backlog, mostly to compile Kafka's client |
+| Pause once the core has no idle time | Still too early: batches shrink until the core is always busy |
+| Pause once reads have been late for 100 ms | Kept. By then the window is lost anyway |
+| Rehearse in process at the start | No gain: the first real request met other classes |
+| Rehearse over loopback, with backlogs | Kept. No cascade in three runs that overloaded the server, where two of three had one before |
 
 ## Wrong guesses
 
@@ -34,16 +61,16 @@ compiler before a server takes traffic, a client cache, and copying hot keys to 
 - **That a low priority keeps a thread out of the way.** It bounds the share, not the stall: with a 250 Hz tick, a thread that
   gets the core keeps it for 4 ms, so even a 2% share reaches p99.
 - **That a server below its peak has idle time.** Batches shrink as load falls, so the core is 85% busy at half the peak.
+- **That not copying would be faster.** Splicing lost at every size.
+- **That single keys were bound by the kernel.** Half of the time outside it was one cache miss after another, and a quarter clocks and meters.
 
-## What stops twice Valkey
+## What is left
 
-At saturation a key of 256 B costs Tarn about 500 ns (2.0 million a second) and Valkey 640 to 850. Of Tarn's share, 120 ns
-is the kernel, 135 waiting for memory, 55 the checksum and two copies, and the rest spread over a dozen small steps. Twice
-Valkey needs 320 to 420 ns with room to spare for the tail. Tarn then loses more of its saturation rate than Valkey does to
-the 5 ms limit, since a first-time branch recompiles part of the path while traffic runs.
-
-At 1 KB both stores saturate near 1,400 ns a key. Tarn spends 43% of that in the kernel, most of all zeroing socket pages, and
-19% waiting for the values: memory traffic that Valkey has too.
-
-The 15 KB shape is the worst gap, and is not profiled. The first suspect is its stream: 15 MB a second that the same core must
-fetch, store and compact, where Valkey only overwrites memory.
+- **1 KB.** Of about 440 ns, 230 are the kernel zeroing and filling socket pages and waking the client, and 150 fetching and
+  copying the value. A C program with no look-up takes 240 to 280, and Valkey about 715. Twice Valkey leaves 100 ns for all else.
+- **15 KB.** Both stores spend their time in the same kernel code, and Valkey copies once where Tarn copies twice. Tarn's core also
+  fetches, writes and compacts 15 MB of updates a second, which takes 7 to 12% of it. Valkey overwrites memory.
+- **Twelve servers.** Both stores' load generators fill all the cores that one machine has left. At 4 million keys/s a Tarn server's
+  network thread was 32% busy. An idle server is dearer to send to, as the client's kernel has to wake it.
+- **The tail.** A young collection stops the one core for 2 to 3 ms every few seconds, and a thread that gets the core may keep it
+  for a 4 ms tick. Valkey has neither, so it holds 5 ms closer to its saturation.
