@@ -1,6 +1,6 @@
-# Ingestion: fencing, yielding and the cost of fsync
+# Ingestion: fencing, yielding, and the cost of fsync and of a byte
 
-Figures are single runs on a quiet 32-vCPU machine with one disk for all three regions. Current ones are in
+Figures are single runs on a 32-vCPU virtual machine with one disk for all three regions. Current ones are in
 docs/ingestion.md.
 
 ## Fencing `tarn ingest`
@@ -32,10 +32,20 @@ ignored, keys go backward.
 | **The pusher watches its own delay, as LEDBAT does** | Any queue that it builds delays its own appends too. No coordination, and no setting |
 
 The tolerated delay includes four times the lowest seen, since a far leader and the request ahead take several round
-trips with nothing queued. For the same reason a connection has two requests in flight, where it had four: a broker takes
-them one at a time, so the others only looked like a queue. `PacerTest` checks that a modelled link stays full.
+trips with nothing queued.
+`PacerTest` checks that a modelled link stays full.
 
 Replicas used to sync a base only at its seal, all at once. They now do so every 8 MiB. That was not measured alone.
+
+## Who leads a push's log
+
+Leaders went round all regions, so two thirds of a push crossed to a far leader, which sent it back to the pusher's region:
+2.67 crossings a byte, where 2 will do. The pusher's region now leads. That leaves a small cluster one broker to talk to, and
+a broker takes one request at a time from a connection, so a pusher opens four.
+
+With 32 producers starting at once, a push hung for three minutes and failed. Each had two requests in flight. A broker
+that learns of the new topic between them refuses the first and, knowing nothing of the producer, takes the second; the
+first is then out of order for ever. Connections now have one request in flight. No test provokes this race.
 
 ## The cost of fsync per partition
 
@@ -60,19 +70,64 @@ The disk's flush rate fell to a quarter during the three rows that fell behind, 
 gain from more threads with them. The defaults were therefore left. Fewer log partitions than dataset partitions would
 cut the cost at its root, but each leader would then read other partitions' records; that was not built.
 
+## The stream on one core
+
+A one-core server that takes 1,000 updates a second of 15 KB spent 12% of that core on them. An allocation profile showed 11
+heap copies of each byte: Kafka's two, protobuf's, the entry's, a chunk that grew by doubling and was then trimmed, and all
+of that again in compaction. These runs shared the machine with other work, so they compare only roughly.
+
+| Step | Before | After | Kept |
+|---|---|---|---|
+| Parse records in place, size each chunk once, and reuse compaction's arrays | 165 MB/s allocated | Three copies of a byte, by the code | Yes |
+| Gather 1 MiB for a fetch, where it was 256 KiB | The consumer took 3.9% of the core | 1.9 to 2.4% | Yes |
+| Both | The feed took 12% | 9% | |
+| Sleep briefly after each chunk and each 128 KiB of compaction | Reads stalled for 1 to 2 ms 74 times in 8 s, and for 2 to 4 ms 5 times | 49 and 11 times, the longer ones mostly for the compiler. It costs 0.9% of the core | Yes, on weak evidence: p99 didn't move beyond noise |
+| Gather for 25 ms in place of 100, from 8 cores on | Readable at p99 86 to 147 ms, at 150,000 updates a second | 53 to 76 ms, with the steps above | Yes. It costs an idle server about 1% of a core |
+
+Over a third of what is left is the kernel's: new pages of the page cache, syncing and deleting. Two ideas were not built.
+Handing on slices of Kafka's buffer saves one copy, but a stalled partition would pin every fetch that it has a record in.
+Reusing segment files saves the new pages, but a peer that is reading the old segment would find intact frames of other offsets.
+
 ## Where a push's CPU goes
 
-`perf` on three servers through a push of 4 million 256 B values, after four smaller ones:
+First, what the kernel asks for a byte that must end up synced and mapped. A C program wrote 512 MiB to ext4 on Linux 7.3;
+the figures are CPU nanoseconds a byte.
 
-| Threads | Share | Mostly |
-|---|--:|---|
-| Sealing | 27% | Reading the file back, checksums, and 9 points of cache misses in the index |
-| The JIT compiler | 23% | A run of a minute never gets past it |
-| Writing and reading files | 17% | The kernel's copies and new pages |
-| Fetching from and serving peers | 17% | Copies between socket, buffers and heap |
-| The control loop and the log's consumer | 15% | |
+| Way of writing | Write and sync | Map, in huge pages | Together |
+|---|--:|--:|--:|
+| Blocks of about 512 KiB, as they come | 0.28 | 0.21 | 0.49 |
+| **Aligned writes of 2 MiB** | 0.23 | 0.01 | 0.24 |
+| The same after `fallocate`, which Java lacks | 0.17 | 0.01 | 0.19 |
+| `O_DIRECT`, and read back | 0.02 | 0.29 | 0.31 |
 
-After that profile the index's misses were made to overlap, 64 keys at a time. Before it, one copy of each block was taken
-out of the seal. What is left to gain is in copies: a follower's bytes go from the socket through a direct buffer, two
-arrays and another direct buffer to the file, and are read back to be indexed. Indexing blocks as they arrive, and
-`sendfile` between peers, were not tried.
+Direct I/O looked twenty times cheaper until the read was counted: a page is zeroed whenever it enters the cache.
+
+| Change | What it removed |
+|---|---|
+| Note each key's hash and size as its block arrives | The seal's read of the whole file. Hashes carried in blocks would save only the hashing, for 12 bytes a key in the log and on every disk, and would have to be trusted |
+| Write the received array itself, in aligned pages | One copy, and the collapse into huge pages |
+| Receive a large reply into one array, which the message keeps | Netty's growing buffer, and one of protobuf's two copies |
+| Serve followers from the leader's recent blocks | A read of the file and its checksum, unless the collector was first |
+| Let three blocks gather for a follower, and 1 MiB for a leader | Calls, which cost about as much as a block |
+| Sync beside the appends | A stall every 8 MiB |
+
+Together they took a push of 2 GiB from 395,000 keys of 256 B a server CPU-second to 580,000, and from 50 s to 37 and 39 s,
+on the same machine. The time from the log having it until it is served fell from 13.6 s to 1.5 s. Without the seal's read, a
+byte that the disk damages is found by a read or the scrub, as it is after the seal.
+
+That is still half of Valkey, and the cost hardly depends on the number of keys: 5 to 7 ns a byte at all three sizes.
+`perf` over whole cores, on nine servers through a push of 768 MiB of 15 KB values, with other work on the machine:
+
+| | Share of the servers' time |
+|---|--:|
+| The kernel zeroing new pages for the page cache | 25% |
+| The same in the threads that receive, presumably for their growing heaps and buffers | 17% |
+| The rest of the kernel: sockets, copies, wake-ups | 21% |
+| Java, the feed's idle polls and heartbeats included | 28% |
+| The JVM and the C library, over half of it the compilers | 9% |
+
+Zeroing a page of the cache cost 1.2 ns a byte there, five times the whole of the C program's write. The likely reason is
+that a virtual machine's host must first back memory that the guest has not used lately. Whether huge pages make that worse
+was not tested. A profiler inside the JVM showed under a third of it, and missed a third of the servers' time, which misled
+us for some time. Without any zeroing the cost would be 2.9 ns a byte, and twice Valkey at 256 B needs 1.6. What is left to try:
+pooled receive buffers, `sendfile` between peers, and a heap that doesn't shrink between pushes.
