@@ -103,7 +103,7 @@ public final class Testbed implements AutoCloseable {
 
     /** The sum of the nodes' Prometheus samples of a name that have all the labels. */
     public static double metric(List<LocalNode> nodes, String name, String... labels) {
-        return nodes.stream()
+        return nodes.parallelStream()
                 .flatMap(node -> node.metrics().orElse("").lines())
                 .filter(line -> line.startsWith(name) && Stream.of(labels).allMatch(line::contains))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
