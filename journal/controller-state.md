@@ -108,12 +108,14 @@ timeout would have met the target too, at the price of more false deaths; it was
 | Before | 29 s | 705 |
 | The state compressed, and no placement while a crowd returns | 18 s | 386 |
 | Relays pass on the bytes that they got | 7.7 s | 242 |
+| Progress waits for the heartbeat while a crowd returns | 12 s | 157 |
 
 Compression had been dismissed as useless on checksums and offsets. Most of the state is servers' names, and 3.0 MB became
-0.62 MB; the benchmark's offsets are all alike, so a real state will shrink less. After that no server flapped, but a trace
+0.62 MB; the benchmark's offsets are all alike, so a real state will shrink less. After that the count of live servers only rose, but a trace
 showed the servers' process busy throughout: each of 120 relays compressed the state anew every second.
 
-The fold's copy of the server map for each record remains.
+Each row is one run, so the last two may differ by noise alone. In the last, 10 servers were taken for dead for a moment,
+probably as the one process that plays all 4,500 was short of CPU. The fold's copy of the server map for each record remains.
 
 ## A drained server keeps its replicas for 30 s
 

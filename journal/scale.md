@@ -46,6 +46,9 @@ to the producer every 2 ms, and each refusal is an exception. Offers now slow to
 **The client refused 606 of 18,893 reads while a lost region started again.** With 112 JVMs starting, reads took 50 to 170 ms,
 which admission took for a queue of the client's own making, at only 115 reads a second. A modest rate is now always allowed.
 
+`region-drain` also failed twice on 24 servers a region, at 3.2 s for a limit of 2. It read the servers' counters one after
+another, so two rounds outlasted the limit. A round beforehand did not help; reading them in parallel gave 1.4 s.
+
 ## What did not work
 
 - **Peak per server fell with size**, to 33–45% from 40 to 200 servers. See [fan-out](fan-out.md).
