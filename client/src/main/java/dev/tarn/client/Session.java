@@ -18,7 +18,7 @@ public final class Session {
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
 
-    /** Kept from the first read through a cache on. A token leaves it out, which only costs hits. */
+    /** Kept from a read through a cache until the next token. Losing it only costs hits. */
     private @Nullable KeyFloors keyFloors;
 
     public Session() {
@@ -47,6 +47,8 @@ public final class Session {
 
     /** A URL-safe string for {@link #fromToken}. */
     public synchronized String token() {
+        // Its holder may see any key up to these positions, and hand back the very same token.
+        keyFloors = null;
         return new SessionToken(datasetId, versionFloor, positions).encode();
     }
 

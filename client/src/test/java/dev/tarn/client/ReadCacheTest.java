@@ -96,6 +96,20 @@ class ReadCacheTest {
     }
 
     @Test
+    void aSessionIsNotTakenBackOnWhatItsTokenReadWithoutChanging() {
+        Session session = new Session();
+        read(keys(1), in(session));
+        stream(5, "new");
+        read(keys(100).subList(1, 100), in(session));
+        String token = session.token();
+
+        Session elsewhere = Session.fromToken(token);
+        assertThat(text(read(keys(1), ReadOptions.in(elsewhere)))).containsExactly("new");
+        assertThat(elsewhere.token()).isEqualTo(token);
+        assertThat(text(read(keys(1), in(session)))).containsExactly("new");
+    }
+
+    @Test
     void aSessionReadsItsOwnWrite() {
         Session session = Session.implicit();
         read(keys(1), in(session));
