@@ -95,6 +95,10 @@ final class Peer {
             suspicion = Penalty.DOWN;
             putOffProbe(nowMs);
         } else if (nowMs - sentMs > pace.patienceMs()) {
+            // The first answer after an outage is late, for it includes connecting, perhaps to a new process.
+            if (suspicion == Penalty.DOWN) {
+                probeGapMs = MIN_PROBE_GAP_MS;
+            }
             heard(nowMs);
             putOffProbe(nowMs);
         } else {
