@@ -54,3 +54,4 @@ a key that is read 13 times as often as its replicas could answer leaves p99 und
 It took 8 to 14 ms, and later ones 3. The guess was unloaded classes, but few were loaded. Reading absent keys
 beforehand changed nothing, even 30 times 100 of them: the time went to interpreting the code that hashes keys and
 checks values. Real values would cost the servers and the dataset's quota, so `connect` rehearses against stand-ins.
+On the same machine the first read then took 3 to 7 ms. A few classes of the buffer pool still load with the first large reply.
