@@ -15,6 +15,11 @@ A session has one position for each partition, and a reply gives only the positi
 
 We built the last. Servers are still asked for whole partitions' positions, so nothing changed on the wire.
 
+We first let a session keep that knowledge when it gave out a token. But the token's holder can read another key's newer value
+below the same positions, and hand the token back unchanged; a caller who then keeps the old object is taken back. A history
+from separate machines broke Forward once, in a way that fits this. The simulation had missed it, as its
+sessions always continue from the token. Giving out a token now drops the knowledge, and a unit test covers it.
+
 ## Evidence
 
 `ReadCacheTest` has a case for each promise. The simulation runs its random faults with caches and compressed pushes, and
