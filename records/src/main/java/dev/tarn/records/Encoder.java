@@ -5,12 +5,14 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.IndexedRecord;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +109,7 @@ final class Encoder {
         }
         for (boolean exact : new boolean[] {true, false}) {
             for (int i = 0; i < branches.size(); i++) {
-                if (exact == isOwnType(branches.get(i), value) && tryBranch(i, branches.get(i), value, out)) {
+                if (exact == isOwnType(union, branches.get(i), value) && tryBranch(i, branches.get(i), value, out)) {
                     return;
                 }
             }
@@ -116,19 +118,25 @@ final class Encoder {
     }
 
     /** Whether a value is the branch's own, and not merely one that it could take. */
-    private static boolean isOwnType(Schema branch, @Nullable Object given) {
+    private static boolean isOwnType(Schema union, Schema branch, @Nullable Object given) {
         Object value = Scalars.unwrap(given);
         return switch (branch.getType()) {
             case INT -> value instanceof Integer;
-            case LONG -> value instanceof Long || value instanceof Integer;
+            case LONG ->
+                value instanceof Long || (value instanceof Integer && (given instanceof JsonNode || !hasInt(union)));
             case FLOAT -> value instanceof Float;
             case DOUBLE -> value instanceof Double || (given instanceof JsonNode node && node.isFloatingPointNumber());
             case STRING -> value instanceof CharSequence;
-            case RECORD ->
-                value instanceof IndexedRecord record
-                        && record.getSchema().getName().equals(branch.getName());
+            case BYTES -> value instanceof ByteBuffer;
+            case RECORD, FIXED, ENUM ->
+                value instanceof GenericContainer named
+                        && named.getSchema().getName().equals(branch.getName());
             default -> false;
         };
+    }
+
+    private static boolean hasInt(Schema union) {
+        return union.getIndexNamed(Schema.Type.INT.getName()) != null;
     }
 
     private static boolean tryBranch(int index, Schema branch, @Nullable Object value, Sink out) {
