@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.io.Decoder;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     private final long fileBytes;
     private final GenericDatumReader<GenericRecord> rows = new GenericDatumReader<>();
     private final DataFileReader<GenericRecord> file;
+    private final Origin origin;
     private long rowsRead;
 
     AvroRows(String name, Path path) throws IOException {
         this.name = name;
         fileBytes = Files.size(path);
         file = new DataFileReader<>(path.toFile(), rows);
+        origin = Origin.of(Maps.toMap(file.getMetaKeys(), file::getMetaString));
     }
 
     static Schema schema(Path path) throws IOException {
@@ -55,16 +58,25 @@ final class AvroRows implements ChunkReader<GenericRecord> {
         long first = rowsRead + 1;
         rowsRead += count;
         return action -> {
-            Decoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
+            BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
             for (long i = 0; i < count; i++) {
-                action.accept(Place.row(name, first + i), () -> read(decoder));
+                boolean last = i == count - 1;
+                action.accept(Place.row(name, first + i), () -> read(decoder, last));
             }
         };
     }
 
-    private GenericRecord read(Decoder decoder) {
+    private GenericRecord read(BinaryDecoder decoder, boolean lastOfBlock) {
         try {
-            return rows.read(null, decoder);
+            GenericRecord row = rows.read(null, decoder);
+            // The library checks this only when it decodes the block itself.
+            if (lastOfBlock && !decoder.isEnd()) {
+                throw new AvroRuntimeException("the file is damaged: this row's block has bytes after its last row");
+            }
+            if (origin.julianDates()) {
+                Origin.refuseEarlyIn("", row.getSchema(), row);
+            }
+            return row;
         } catch (IOException | IndexOutOfBoundsException e) {
             throw new AvroRuntimeException("the row is damaged", e);
         }

@@ -42,20 +42,19 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
     }
 
     /** What a node needs to know of those above it. */
-    private record Position(String path, int layer, boolean bySpark) {
+    private record Position(String path, int layer, Origin origin) {
         Position field(int index) {
-            return new Position(AvroTypes.nested(path, index), layer, bySpark);
+            return new Position(AvroTypes.nested(path, index), layer, origin);
         }
 
         Position nextLayer() {
-            return new Position(path, layer + 1, bySpark);
+            return new Position(path, layer + 1, origin);
         }
     }
 
     static ParquetField root(ParquetFileReader file) {
-        boolean bySpark = file.getFileMetaData().keyValueMetadata().keySet().stream()
-                .anyMatch(key -> key.startsWith("org.apache.spark."));
-        return struct(file.getFileSchema().getRootNode().children(), new Position(AvroTypes.ROW, 0, bySpark));
+        Origin origin = Origin.of(file.getFileMetaData().keyValueMetadata());
+        return struct(file.getFileSchema().getRootNode().children(), new Position(AvroTypes.ROW, 0, origin));
     }
 
     private static ParquetField of(SchemaNode node, Position at) {
@@ -68,7 +67,7 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
     private static ParquetField element(SchemaNode node, Position at) {
         boolean optional = node.repetitionType() == RepetitionType.OPTIONAL;
         if (node instanceof PrimitiveNode leaf) {
-            ParquetField field = ParquetLeaves.of(leaf, at.bySpark());
+            ParquetField field = ParquetLeaves.of(leaf, at.origin());
             return optional ? field.orNull(node, ColumnReader::getLeafValidity) : field;
         }
         GroupNode group = (GroupNode) node;

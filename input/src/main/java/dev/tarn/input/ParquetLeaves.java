@@ -30,14 +30,16 @@ final class ParquetLeaves {
     private static final int UNSIGNED_LONG_DIGITS = 20;
 
     private final PrimitiveNode node;
+    private final Origin origin;
 
-    private ParquetLeaves(PrimitiveNode node) {
+    private ParquetLeaves(PrimitiveNode node, Origin origin) {
+        this.origin = origin;
         this.node = node;
     }
 
-    static ParquetField of(PrimitiveNode node, boolean bySpark) {
-        ParquetLeaves leaf = new ParquetLeaves(node);
-        return node.type() == PhysicalType.INT96 ? leaf.int96(bySpark) : leaf.annotated();
+    static ParquetField of(PrimitiveNode node, Origin origin) {
+        ParquetLeaves leaf = new ParquetLeaves(node, origin);
+        return node.type() == PhysicalType.INT96 ? leaf.int96() : leaf.annotated();
     }
 
     private ParquetField annotated() {
@@ -52,8 +54,8 @@ final class ParquetLeaves {
                 field(
                         Schema.create(Schema.Type.FLOAT),
                         value -> Float.float16ToFloat(littleEndian(value).getShort()));
-            case LogicalType.DateType _ -> plain(LogicalTypes.date());
-            case TimestampType type -> plain(timestamp(type));
+            case LogicalType.DateType _ -> dated(LogicalTypes.date());
+            case TimestampType type -> dated(timestamp(type));
             case TimeType type
             when type.unit() != TimeUnit.NANOS ->
                 plain(type.unit() == TimeUnit.MILLIS ? LogicalTypes.timeMillis() : LogicalTypes.timeMicros());
@@ -74,9 +76,9 @@ final class ParquetLeaves {
     }
 
     /** Spark writes whole microseconds, and dates such as 9999-12-31 that a long's nanoseconds don't reach. */
-    private ParquetField int96(boolean bySpark) {
-        var type = bySpark ? LogicalTypes.timestampMicros() : LogicalTypes.timestampNanos();
-        Duration unit = (bySpark ? ChronoUnit.MICROS : ChronoUnit.NANOS).getDuration();
+    private ParquetField int96() {
+        var type = origin.isSpark() ? LogicalTypes.timestampMicros() : LogicalTypes.timestampNanos();
+        Duration unit = (origin.isSpark() ? ChronoUnit.MICROS : ChronoUnit.NANOS).getDuration();
         long unitsPerDay = Duration.ofDays(1).dividedBy(unit);
         return field(type.addToSchema(Schema.create(Schema.Type.LONG)), value -> {
             ByteBuffer bytes = littleEndian(value);
@@ -85,7 +87,11 @@ final class ParquetLeaves {
             if (Math.abs(day) >= Long.MAX_VALUE / unitsPerDay || nanosOfDay % unit.toNanos() != 0) {
                 throw refuse("has an INT96 time that doesn't fit " + type.getName() + "; write the column as INT64");
             }
-            return day * unitsPerDay + nanosOfDay / unit.toNanos();
+            long units = day * unitsPerDay + nanosOfDay / unit.toNanos();
+            if (origin.julianInt96()) {
+                Origin.refuseEarly(node.name(), type, units);
+            }
+            return units;
         });
     }
 
@@ -96,6 +102,15 @@ final class ParquetLeaves {
             case MICROS -> utc ? LogicalTypes.timestampMicros() : LogicalTypes.localTimestampMicros();
             case NANOS -> utc ? LogicalTypes.timestampNanos() : LogicalTypes.localTimestampNanos();
         };
+    }
+
+    private ParquetField dated(org.apache.avro.LogicalType type) {
+        return field(type.addToSchema(physicalSchema()), value -> {
+            if (origin.julianDates()) {
+                Origin.refuseEarly(node.name(), type, ((Number) value).longValue());
+            }
+            return value;
+        });
     }
 
     private static Schema decimal(int precision, int scale) {

@@ -4,15 +4,19 @@ import static dev.tarn.input.Loaded.keyedBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import dev.tarn.records.AvroTypes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
@@ -79,6 +83,42 @@ class FolderInputTest {
             Files.write(file, Arrays.copyOf(whole, whole.length - missing));
             assertThatThrownBy(() -> Loaded.from(keyedBy("id"), file)).hasMessageContaining("rows.avro");
         }
+    }
+
+    @Test
+    void noticesAnAvroBlockWithMoreRowsThanItCounts() throws IOException {
+        Path file = writeAvro("rows.avro", 3);
+        byte[] bytes = Files.readAllBytes(file);
+        byte[] sync = Arrays.copyOfRange(bytes, bytes.length - DataFileConstants.SYNC_SIZE, bytes.length);
+        // No checksum covers the count, which follows the header's marker in zigzag form.
+        bytes[Bytes.indexOf(bytes, sync) + sync.length] = 2 * 2;
+        Files.write(file, bytes);
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), file)).hasMessageContainingAll("rows.avro", "damaged");
+    }
+
+    @Test
+    void refusesAnAncientDateInAvroFromSparksOldCalendar() throws IOException {
+        assertThat(Loaded.from(keyedBy("id"), avroWithAncientDate("3.5.1")).rows())
+                .containsEntry("1", "{'days':['0001-01-01']}");
+        Path old = avroWithAncientDate("2.4.8");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), old)).hasMessageContainingAll("column days", "calendar");
+    }
+
+    private Path avroWithAncientDate(String sparkVersion) throws IOException {
+        Schema date = LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT));
+        Schema schema = AvroTypes.record(
+                "r",
+                List.of("id", "days"),
+                List.of(Schema.create(Schema.Type.INT), AvroTypes.nullable(Schema.createArray(date))));
+        Path file = write(sparkVersion + ".avro", "");
+        try (DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+            out.setMeta("org.apache.spark.version", sparkVersion).create(schema, file.toFile());
+            out.append(new GenericRecordBuilder(schema)
+                    .set("id", 1)
+                    .set("days", List.of(-719_162))
+                    .build());
+        }
+        return file;
     }
 
     private Path write(String name, String text) throws IOException {

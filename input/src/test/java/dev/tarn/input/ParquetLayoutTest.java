@@ -1,9 +1,11 @@
 package dev.tarn.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Layouts and types that Spark doesn't write. The files come from parquet-java's example writer. */
@@ -34,6 +36,16 @@ class ParquetLayoutTest {
                         + "'uuid':'00112233-4455-6677-8899-aabbccddeeff','day':'1969-12-31','time':'00:00:01.5',"
                         + "'money':'-1.50','instant':'1969-12-31T00:00:00.000000001Z','nan':'NaN','empty':'',"
                         + "'absent':null,'days':[{'key':'1970-01-02','value':true}]}");
+    }
+
+    /** These files come from PyArrow, with the numbers and the metadata that Spark would write. */
+    @Test
+    void refusesAncientTimesInSparksOldCalendar() {
+        for (String name : List.of("spark2-ancient-date", "legacy-ancient-timestamp", "legacy-ancient-int96")) {
+            assertThatThrownBy(() -> rows(name), name).hasMessageContainingAll("row 1", "column at", "calendar");
+        }
+        assertThat(rows("spark2-recent-date")).containsExactly("{'at':'1582-10-15'}");
+        assertThat(rows("spark3-ancient-date")).containsExactly("{'at':'0001-01-01'}");
     }
 
     private static Collection<String> rows(String name) {
