@@ -144,16 +144,23 @@ final class Traffic {
                         .writeAsync(List.of(Rows.write(key, sent.change(), sent.id())), user.session),
                 result -> {
                     Optional.ofNullable(result.failure()).ifPresent(scheduler::expected);
-                    long offset = result.saved() ? savedOffset(client, user, key) : Event.NO_OFFSET;
+                    long offset = result.saved() ? savedOffset(client, user, sent) : Event.NO_OFFSET;
                     user.positions[(int) key] = Math.max(user.positions[(int) key], (int) offset + 1);
                     record(sent.ended(scheduler.nowMs(), result.outcome(), offset));
                 },
                 failure -> scheduler.check(false, () -> "A write gave no outcome: " + failure.getMessage()));
     }
 
-    /** A session makes one call at a time, so its write is the latest that it knows. */
-    private long savedOffset(SimClient client, User user, long key) {
-        return user.session == null ? client.log().lastOffset() : user.session.position(world.truth.partition(key)) - 1;
+    /** A session makes one call at a time, so its write is the latest that it knows. The log must bear that out. */
+    private long savedOffset(SimClient client, User user, Event.Write sent) {
+        if (user.session == null) {
+            return client.log().lastOffset();
+        }
+        long offset = user.session.position(world.truth.partition(sent.key())) - 1;
+        scheduler.check(
+                world.truth.savedSince(sent.key(), offset, sent.startMs()),
+                () -> "The session is at offset " + offset + ", which is not that of " + sent);
+        return offset;
     }
 
     private Change someChange() {

@@ -123,6 +123,14 @@ final class Truth {
         history.add(seen);
     }
 
+    /** Whether the offset holds a write of the key that was saved no earlier than a time. */
+    boolean savedSince(long key, long offset, long timeMs) {
+        List<Saved> stream = streams.get(partition(key));
+        return offset >= positionAt(key, timeMs)
+                && offset < stream.size()
+                && stream.get((int) offset).key() == key;
+    }
+
     /** The position that holds all that the key's partition saved before a time. */
     int positionAt(long key, long timeMs) {
         List<Saved> stream = streams.get(partition(key));
