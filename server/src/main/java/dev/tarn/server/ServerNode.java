@@ -17,6 +17,7 @@ import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +51,10 @@ public final class ServerNode implements RunningNode {
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
         if (Boolean.getBoolean("tarn.rehearse")) {
-            Rehearsal.start(loop, reads);
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("tarn-rehearsal")
+                    .start(() -> Rehearsal.run(loop, UUID.randomUUID().toString(), reads));
         }
         GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(

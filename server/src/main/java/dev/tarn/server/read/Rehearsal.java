@@ -38,7 +38,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -72,18 +71,20 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** It ends early once the real service has traffic, which it would only slow down. */
-    public static void start(Loop loop, ReadService real) {
-        Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
-            try {
-                run(loop, round -> round < ROUNDS && real.p99Micros() == 0);
-            } catch (IOException | RuntimeException e) {
-                LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
-            }
-        });
+    /**
+     * Blocks. It ends early once the real service has traffic, which it would only slow down.
+     *
+     * @param secret only a caller that knows it gets past the hello
+     */
+    public static void run(Loop loop, String secret, ReadService real) {
+        try {
+            runWhile(loop, secret, round -> round < ROUNDS && real.p99Micros() == 0);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
+        }
     }
 
-    static void run(Loop loop, IntPredicate goesOn) throws IOException {
+    static void runWhile(Loop loop, String secret, IntPredicate goesOn) throws IOException {
         Path dir = Files.createTempDirectory("tarn-rehearsal");
         try (Base base = Base.open(dir.resolve("base"));
                 StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES)) {
@@ -96,7 +97,9 @@ public final class Rehearsal {
                 MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             rehearsal.read(
-                    new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()), goesOn);
+                    new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()),
+                    secret,
+                    goesOn);
         }
     }
 
@@ -148,9 +151,8 @@ public final class Rehearsal {
         return catalog;
     }
 
-    private void read(ReadService reads, IntPredicate goesOn) {
-        // Only a caller that knows the id gets past the hello.
-        ClusterConfig own = new ClusterConfig(UUID.randomUUID().toString(), List.of());
+    private void read(ReadService reads, String secret, IntPredicate goesOn) {
+        ClusterConfig own = new ClusterConfig(secret, List.of());
         String host = InetAddress.getLoopbackAddress().getHostAddress();
         RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null);
         try (RpcServer server = RpcServer.start(own, host, 0, services);

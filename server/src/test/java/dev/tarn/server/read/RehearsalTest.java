@@ -10,7 +10,7 @@ class RehearsalTest {
     @Test
     void noRehearsedReadFails() {
         try (ThreadLoop loop = new ThreadLoop("test")) {
-            assertThatNoException().isThrownBy(() -> Rehearsal.run(loop, round -> round < 3));
+            assertThatNoException().isThrownBy(() -> Rehearsal.runWhile(loop, "secret", round -> round < 3));
         }
     }
 }
