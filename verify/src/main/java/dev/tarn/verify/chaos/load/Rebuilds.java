@@ -30,6 +30,8 @@ final class Rebuilds {
     private static final long POLL_MS = 20;
     private static final long PATIENCE_MS = 180_000;
     private static final double SHARE_OF_PLAIN_COPY = 0.7;
+    /** Pushes of the same rows are framed in slightly different blocks. */
+    private static final double FRAMING = 1.001;
 
     private Rebuilds() {}
 
@@ -49,6 +51,7 @@ final class Rebuilds {
         try (Heavy read = new Heavy(run, "read", workload, CLIENTS);
                 Heavy pushed = new Heavy(run, "pushed", other, 0);
                 Pinning pinning = new Pinning(run)) {
+            double bytesPerPush = logBytesOfOnePush(run, pushed);
             pinning.separateMachines();
             CompletableFuture<List<WindowReport>> load = read.startWithProbe(workload);
             run.sleep((WARMUP_SECONDS + DRAIN_SECOND) * 1000L);
@@ -58,7 +61,7 @@ final class Rebuilds {
             Run.otherRegions(drained)
                     .forEach(region ->
                             victims.add(run.bed().nodes(Role.SERVER, region).getLast()));
-            rebuildDuringPushes(run, victims, () -> pinning.elsewhere(pushed::push));
+            rebuildDuringPushes(run, victims, () -> pinning.elsewhere(pushed::push), bytesPerPush);
             run.demand().that("The load outlasts the rebuild", !load.isDone(), load.isDone() ? "no" : "yes");
             List<WindowReport> windows = read.finish(load);
             run.await("The restore", admin.setRegionDrained(drained, false));
@@ -70,10 +73,18 @@ final class Rebuilds {
         }
     }
 
-    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Runnable push) {
+    /** Each region's leaders read it from the log once. */
+    private static double logBytesOfOnePush(Run run, Heavy pushed) {
+        double before = baseBytesFromLog(run);
+        run.bed().withoutDelay(pushed::push);
+        return baseBytesFromLog(run) - before;
+    }
+
+    private static void rebuildDuringPushes(Run run, List<LocalNode> victims, Runnable push, double bytesPerPush) {
         List<ReplicaReport> lost = replicas(run, victims).toList();
         wipe(run, victims);
         double rereadBefore = rereadBytes(run);
+        double fromLogBefore = baseBytesFromLog(run);
         Stopwatch watch = Stopwatch.createStarted();
         CompletableFuture<Long> rebuiltMs = Heavy.inBackground(() -> {
             awaitServing(run, victims, lost.size());
@@ -90,6 +101,10 @@ final class Rebuilds {
         run.demand().that("All is rebuilt", true, size);
         long reread = (long) (rereadBytes(run) - rereadBefore);
         run.demand().none("No byte of a base is read from the log again", figures -> reread);
+        double fromLog = baseBytesFromLog(run) - fromLogBefore;
+        double due = pushes * bytesPerPush;
+        String measured = format("%.0f MB, of which the pushes are %.0f MB", fromLog / 1e6, due / 1e6);
+        run.demand().that("Each region reads a running push from the log once", fromLog <= FRAMING * due, measured);
     }
 
     static void speed(Run run) {
@@ -158,6 +173,10 @@ final class Rebuilds {
         return replicas.stream()
                 .mapToDouble(replica -> (double) replica.getDiskBytes())
                 .sum();
+    }
+
+    private static double baseBytesFromLog(Run run) {
+        return Testbed.metric(run.bed().nodes(Role.SERVER), "tarn_server_base_bytes_total", "source=\"log\"");
     }
 
     private static double rereadBytes(Run run) {
