@@ -96,7 +96,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
         if (compress) {
             Sample sample = new Sample();
-            var unused = LongStream.range(0, keys).allMatch(number -> sample.add(values.apply(number)));
+            var _ = LongStream.range(0, keys).allMatch(number -> sample.add(values.apply(number)));
             await(job.compress(sample));
         }
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)

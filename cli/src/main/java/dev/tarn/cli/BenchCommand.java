@@ -73,6 +73,10 @@ final class BenchCommand extends Subcommand {
             return;
         }
         if (namedClusterFile().isPresent()) {
+            if (secure || roundTripMs != 0) {
+                throw wrongUsage(
+                        "--secure and --round-trip are for the throwaway cluster, and can't go with --cluster");
+            }
             measure(workload, cluster(), region(), List.of());
             return;
         }

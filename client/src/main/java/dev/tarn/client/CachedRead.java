@@ -1,7 +1,6 @@
 package dev.tarn.client;
 
 import dev.tarn.client.ReadCache.Entry;
-import dev.tarn.client.ReadCache.Key;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
@@ -118,7 +117,7 @@ final class CachedRead {
         return new Answers(fetched.version(), partitions, values, positions, freshAsOfMs);
     }
 
-    private Key key(int index, byte[] bytes) {
-        return new Key(datasetId, whole.view(), hashes[index], bytes);
+    private ReadCache.Key key(int index, byte[] bytes) {
+        return new ReadCache.Key(datasetId, whole.view(), hashes[index], bytes);
     }
 }

@@ -24,9 +24,9 @@ public record Layout(int serversPerRegion, int firstPort) {
 
     private static final int CONTROLLERS = 2;
     private static final int MAX_SERVERS = 128;
-    // Below the ports that the kernel gives to outgoing connections.
-    private static final int SEARCH_FROM = 24_000;
-    private static final int SEARCH_TO = 31_000;
+    // Below the ports that the kernel gives to outgoing connections, even where those start at 16,384.
+    private static final int SEARCH_FROM = 9_000;
+    private static final int SEARCH_TO = 14_000;
 
     public Layout {
         if (serversPerRegion < 1 || serversPerRegion > MAX_SERVERS) {

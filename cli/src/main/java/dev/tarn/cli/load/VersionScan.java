@@ -26,6 +26,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -126,15 +127,14 @@ public final class VersionScan {
         AtomicReference<Coding> coding = new AtomicReference<>();
         read(Topic.batch(dataset.getId(), push.getId()), partition, 0, manifest.getEndOffset(), record -> {
             Block block = Block.parse(record);
-            if (coding.get() == null) {
-                coding.set(Coding.of(block));
-            }
+            Coding known = Objects.requireNonNullElseGet(coding.get(), () -> Coding.of(block));
+            coding.set(known);
             if (attempts.contains(block.attempt())) {
                 totals.accumulateAndGet(block.totals(), BlockTotals::plus);
                 block.forEach((key, value) -> {
                     if (!except.contains(ByteString.copyFrom(key))
                             && !codec.updates().isUnfinished(value, 0, value.length)) {
-                        output.accept(codec, key, coding.get().decode(value));
+                        output.accept(codec, key, known.decode(value));
                     }
                 });
             }

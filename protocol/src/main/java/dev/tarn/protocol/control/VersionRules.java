@@ -74,18 +74,19 @@ final class VersionRules {
         }
         Version current = States.currentVersion(dataset);
         String name = dataset.getSpec().getName();
+        // First, since checkpoints keep changing the number, and trying again would not help.
+        if (States.push(dataset, current.getPushId())
+                .filter(Push::hasCheckpointOf)
+                .isPresent()) {
+            throw Rejections.conflict("Version " + current.getNumber() + " of " + name
+                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
+        }
         if (current.getNumber() != from) {
             throw Rejections.conflict("Dataset " + name + " is at version " + current.getNumber() + ", not " + from);
         }
         if (current.getRollback()) {
             throw Rejections.conflict("Version " + from + " of " + name
                     + " is already a rollback, and no earlier base is kept. Push again to change the data");
-        }
-        if (States.push(dataset, current.getPushId())
-                .filter(Push::hasCheckpointOf)
-                .isPresent()) {
-            throw Rejections.conflict("Version " + from + " of " + name
-                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
         }
         Version previous = States.version(dataset, from - 1)
                 .filter(version -> version.getPushId() != 0)

@@ -33,7 +33,7 @@ class CodingTest {
     @Test
     void onlyWhatShrinksIsCompressed() {
         byte[] largest = noise(Limits.VALUE_BYTES);
-        assertThat(ZSTD.encode(largest) == largest).isTrue();
+        assertThat(Arrays.equals(ZSTD.encode(largest), largest)).isTrue();
         assertThat(ZSTD.encode(TEXT).length).isLessThan(TEXT.length / 10);
     }
 
