@@ -49,6 +49,12 @@ partition and a server's heartbeats touch hundreds. But a broker answers one req
 partition moves one batch per round trip. Batches now grow on demand to 1 MiB and 4 MiB, through the producer's
 `buffer.memory.allocation.strategy=incremental`. Kafka 4.4 marks that setting internal: check it on an upgrade.
 
+The stream's 1 MiB proved too little, and it now has 4 MiB too. One writer 80 ms from a partition's leader could move only
+about 4.5 to 5 MB/s, so a long run at 5 MB/s [failed now and then](../docs/rebuilds.md#long-runs). At 7 MB/s the wait grew by
+6 s in every 10, and from 15 s on every batch expired before its answer came. The client's read limits and the appender's
+back-off were suspected wrongly. The ceiling is higher now, but past it the writes still all expire, where refusing the
+excess early would save the rest.
+
 ## Not done
 
 Pushes and the stream still share the brokers' disks and replica fetchers; there are no quotas, and no brokers set aside

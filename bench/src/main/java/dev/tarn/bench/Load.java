@@ -94,6 +94,15 @@ public final class Load {
         return IntStream.range(0, windows.size()).mapToObj(this::report).toList();
     }
 
+    /** The last error of each window that had one, without repeats. */
+    public List<String> errors() {
+        return windows.stream()
+                .map(Window::lastFailure)
+                .filter(error -> !error.isEmpty())
+                .distinct()
+                .toList();
+    }
+
     long nanosAt(int second) {
         return startNanos + SECONDS.toNanos(second);
     }

@@ -1,6 +1,8 @@
 package dev.tarn.broker;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -19,11 +21,13 @@ import dev.tarn.protocol.TarnException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +91,19 @@ class KafkaLogIT {
                 assertThat(read(cursor, 1).getFirst().value()).isEqualTo(largest);
             }
         }
+    }
+
+    /** A partition moves one batch for each save, so small batches would starve a writer that is far from its leader. */
+    @Test
+    void aStreamsBacklogIsSavedSeveralMegabytesAtATime() {
+        Topic topic = Topic.stream(9);
+        List<CompletableFuture<Long>> appendTimes = Stream.generate(
+                        () -> log.appendTimed(topic, 0, new byte[512 << 10]).thenApply(saved -> saved.appendTimeMs()))
+                .limit(64)
+                .toList();
+        create(topic, 1);
+        Map<Long, Long> recordsByBatch = appendTimes.stream().collect(groupingBy(CompletableFuture::join, counting()));
+        assertThat(recordsByBatch.values()).anyMatch(records -> records >= 4);
     }
 
     @Test

@@ -2,19 +2,21 @@ package dev.tarn.log;
 
 /** Pushes get Kafka clients of their own, so that they never queue ahead of the stream. */
 enum Lane {
-    /** As LIVE, but each record is fetched at once. */
+    /** As patient as LIVE, but each record is fetched at once. */
     CONTROL(2_000, 15_000, 1 << 20, 1),
     /**
      * Gives up on a silent broker early, and outlasts one failover. The broker gathers a batch's worth of records, or
      * until a fetch's wait is up, since a fetch and its trip down the feed cost a server far more than a record does.
      */
-    LIVE(2_000, 15_000, 1 << 20, 1 << 20),
+    LIVE(2_000, 15_000, 4 << 20, 1 << 20),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. */
     BULK(15_000, 180_000, 4 << 20, 1 << 20);
 
     final int requestTimeoutMs;
     final int deliveryTimeoutMs;
+    /** The most that one process can append to one partition in the time of one save. */
     final int batchBytes;
+
     final int minFetchBytes;
 
     Lane(int requestTimeoutMs, int deliveryTimeoutMs, int batchBytes, int minFetchBytes) {

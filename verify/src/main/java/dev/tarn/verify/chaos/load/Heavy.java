@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** A dataset under the benchmarks' load generator, which reads it from the first region and checks every answer. */
 final class Heavy implements AutoCloseable {
@@ -68,7 +69,7 @@ final class Heavy implements AutoCloseable {
 
     CompletableFuture<List<WindowReport>> start(Workload workload) {
         Load load = new Load(workload, target, PATIENCE);
-        return inBackground(() -> load.run(List.of(), window -> {}));
+        return launch(load, List.of());
     }
 
     /** Also measures how soon the writes are readable in every region. */
@@ -76,7 +77,15 @@ final class Heavy implements AutoCloseable {
         Load load = new Load(workload, target, PATIENCE);
         FreshnessProbe probe =
                 new FreshnessProbe(REGIONS.stream().map(this::connect).toList(), name);
-        return inBackground(() -> load.run(List.of(() -> probe.run(load, target)), window -> {}));
+        return launch(load, List.of(() -> probe.run(load, target)));
+    }
+
+    private CompletableFuture<List<WindowReport>> launch(Load load, List<Runnable> alongside) {
+        return inBackground(() -> {
+            List<WindowReport> windows = load.run(alongside, window -> {});
+            load.errors().forEach(error -> run.mark("A request to " + name + " failed: " + error));
+            return windows;
+        });
     }
 
     /** Waits for a load's end, and puts its windows in the timeline. */
@@ -84,16 +93,20 @@ final class Heavy implements AutoCloseable {
         List<WindowReport> windows = load.join();
         run.mark(WindowReport.HEADING);
         windows.forEach(window -> run.mark(window.line()));
-        long wrong = windows.stream().mapToLong(WindowReport::wrongReads).sum();
-        run.demand().none("No wrong answer from " + name, figures -> wrong);
+        demandNone("No wrong answer from " + name, windows, WindowReport::wrongReads);
+        demandNone("No failed write to " + name, windows, WindowReport::failedWrites);
         return windows;
     }
 
     /** No failed read, and p99 under 5 ms in every window. */
     void demandUnharmed(String when, List<WindowReport> windows) {
-        long failed = windows.stream().mapToLong(WindowReport::failedReads).sum();
-        run.demand().none(when + ": no failed read", figures -> failed);
+        demandNone(when + ": no failed read", windows, WindowReport::failedReads);
         demandUnder(when + ": read p99", P99_LIMIT_MS, windows, WindowReport::p99Ms);
+    }
+
+    void demandNone(String what, List<WindowReport> windows, ToLongFunction<WindowReport> count) {
+        long total = windows.stream().mapToLong(count).sum();
+        run.demand().none(what, figures -> total);
     }
 
     void demandUnder(String what, double limitMs, List<WindowReport> windows, ToDoubleFunction<WindowReport> ms) {

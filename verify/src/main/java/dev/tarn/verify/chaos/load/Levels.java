@@ -67,7 +67,7 @@ final class Levels {
                 sample(run, samples);
                 run.sleep(Math.max(0, startMs + 1000L * step * stepSeconds - run.nowMs()));
             }
-            heavy.finish(load);
+            heavy.demandNone("No failed read of the load", heavy.finish(load), WindowReport::failedReads);
         }
         samples.forEach((name, values) -> demandLevel(run, name, values));
     }
