@@ -132,13 +132,8 @@ public final class Controller implements CallHandler, AutoCloseable {
     private CompletableFuture<Reply> execute(Command command) {
         return CompletableFuture.completedFuture(command)
                 .thenComposeAsync(commands::execute, loop)
-                .whenComplete((offset, failure) -> meters.counter(
-                                "tarn.controller.commands",
-                                "outcome",
-                                failure == null
-                                        ? "DONE"
-                                        : TarnException.from(failure).code().name())
-                        .increment())
+                .whenComplete((offset, failure) ->
+                        ControllerMeters.commands(meters, failure).increment())
                 .thenApply(offset -> Reply.newBuilder().setCommandOffset(offset).build());
     }
 

@@ -2,14 +2,25 @@ package dev.tarn.controller;
 
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Region;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A controller's gauges. Those that come from the servers' reports are 0 on a standby. */
+/** A controller's meters. Those that come from the servers' reports are 0 on a standby. */
 record ControllerMeters(Controller controller, String region, MeterRegistry meters) {
+    static Counter commands(MeterRegistry meters, @Nullable Throwable failure) {
+        String outcome =
+                failure == null ? "DONE" : TarnException.from(failure).code().name();
+        return meters.counter("tarn.controller.commands", "outcome", outcome);
+    }
+
     void register() {
+        // Prometheus sees no increase in a counter that first appears at 1.
+        commands(meters, null);
         gauge("active", () -> controller.active() ? 1 : 0);
         gauge("offset", () -> controller.state().getNextOffset());
         gauge("regions.healthy", () -> States.healthyRegions(controller.state()).size());
