@@ -70,7 +70,8 @@ code. The backlog from that took some forty branches of Netty for the first time
   copying the value. A C program with no look-up takes 240 to 280, and Valkey about 715. Twice Valkey leaves 100 ns for all else.
 - **15 KB.** Both stores spend their time in the same kernel code, and Valkey copies once where Tarn copies twice. Tarn's core also
   fetches, writes and compacts 15 MB of updates a second, which takes 7 to 12% of it. Valkey overwrites memory.
-- **Twelve servers.** Both stores' load generators fill all the cores that one machine has left. At 4 million keys/s a Tarn server's
-  network thread was 32% busy. An idle server is dearer to send to, as the client's kernel has to wake it.
+- **Twelve servers.** On 24 cores the load generator was the limit for both stores, near 6 million keys/s, with a Tarn server's
+  network thread 32% busy at 4 million. On a slower machine Tarn's tail was: p99 passed 5 ms with its servers 55% busy. The guess
+  is the pauses below, met four times a read; it was not profiled there.
 - **The tail.** A young collection stops the one core for 2 to 3 ms every few seconds, and a thread that gets the core may keep it
   for a 4 ms tick. Valkey has neither, so it holds 5 ms closer to its saturation.
