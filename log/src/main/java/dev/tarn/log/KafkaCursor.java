@@ -4,7 +4,6 @@ import dev.tarn.protocol.TarnException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class KafkaCursor implements Log.Cursor {
     private static final long READ_AHEAD_BYTES = 1 << 20;
     private static final int RECORD_OVERHEAD_BYTES = 64;
-    /** A caller that keeps its records longer than this is waiting for something else, and must not stop the rest. */
-    private static final long BUSY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final TopicPartition partition;
     private final Reader reader;
@@ -106,9 +103,9 @@ final class KafkaCursor implements Log.Cursor {
         return bufferedBytes;
     }
 
-    /** What the caller was handed and is presumably still working on. */
-    synchronized long busyBytes(long nowNanos) {
-        return nowNanos - handedAtNanos < BUSY_NANOS ? handedBytes : 0;
+    /** What the caller is still working on, unless it was handed that before the given time. */
+    synchronized long bytesHandedSince(long nanos) {
+        return handedAtNanos - nanos > 0 ? handedBytes : 0;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -35,7 +36,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Reader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
-    private static final long BUDGET_BYTES = KafkaClients.shareOfHeap(32, 4 << 20, 64 << 20);
+    /** Each collection copies what is held, and stops the process for longer the fewer cores it has. */
+    private static final long BUDGET_BYTES = Math.min(
+            KafkaClients.shareOfHeap(32, 4 << 20, 64 << 20),
+            Runtime.getRuntime().availableProcessors() * (4L << 20));
+
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration POLL_WHILE_PAUSED = Duration.ofMillis(10);
     private static final Duration RETRY = Duration.ofSeconds(1);
@@ -43,6 +48,7 @@ final class Reader implements AutoCloseable {
     private final Supplier<Consumer<byte[], byte[]>> consumers;
     private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
     private final Semaphore demand = new Semaphore(0);
+    private final long busyNanos;
     private final Thread thread;
     private volatile boolean closed;
 
@@ -52,6 +58,7 @@ final class Reader implements AutoCloseable {
 
     Reader(Lane lane, Supplier<Consumer<byte[], byte[]>> consumers) {
         this.consumers = consumers;
+        busyNanos = TimeUnit.MILLISECONDS.toNanos(lane.busyMs);
         thread = Threads.daemon("tarn-log-read-" + lane, this::run);
         thread.start();
     }
@@ -126,7 +133,7 @@ final class Reader implements AutoCloseable {
         long busy = 0;
         for (KafkaCursor cursor : assigned.values()) {
             buffered += cursor.bufferedBytes();
-            busy += cursor.busyBytes(now);
+            busy += cursor.bytesHandedSince(now - busyNanos);
         }
         List<TopicPartition> wanted = new ArrayList<>();
         List<TopicPartition> unwanted = new ArrayList<>();

@@ -48,9 +48,18 @@ final class Disk {
 
     static void sync(Path path) {
         try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
+            force(channel, path);
         } catch (IOException e) {
             throw Failures.io("sync", path, e);
+        }
+    }
+
+    /** A failure counts as damage: Linux drops the bytes that it could not write, and the next sync succeeds. */
+    private static void force(FileChannel channel, Path path) {
+        try {
+            channel.force(true);
+        } catch (IOException e) {
+            throw Failures.corrupt(path + " may have lost writes, since it could not be synced: " + e);
         }
     }
 
