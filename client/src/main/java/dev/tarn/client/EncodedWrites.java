@@ -13,9 +13,13 @@ import dev.tarn.records.ValueCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A batch of writes as log records. Making one checks them all. */
 final class EncodedWrites {
+    /** So that tiny writes, which cost nearly as much as small ones, can't queue in millions. */
+    private static final int OVERHEAD_BYTES = 128;
+
     final Dataset dataset;
     final List<Write> writes;
     final byte[][] records;
@@ -42,6 +46,15 @@ final class EncodedWrites {
             bytes += key.length + valueBytes(write.record());
             Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
         }
+    }
+
+    /** What a write counts for in a queue. */
+    long bytes(int index) {
+        return (long) records[index].length + OVERHEAD_BYTES;
+    }
+
+    long bytes() {
+        return IntStream.range(0, records.length).mapToLong(this::bytes).sum();
     }
 
     private static int valueBytes(StreamRecord record) {

@@ -210,6 +210,7 @@ public final class TarnClient implements AutoCloseable {
         control.follower.close();
         lifetime.close();
         reader.sweep();
+        writer.close();
         closeParts.run();
     }
 }

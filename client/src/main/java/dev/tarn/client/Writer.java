@@ -2,6 +2,9 @@ package dev.tarn.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
@@ -18,17 +21,12 @@ import dev.tarn.records.Schemas;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Appends writes to a dataset's stream log, each once. Usually that happens on the caller's thread. A batch that first
- * needs a newer state, a new schema or the stream opened waits in line, and so do those after it, to keep their order.
- */
+/** Appends writes to a dataset's stream log, each once. Each dataset's {@link WriteLine} decides when. */
 final class Writer {
     /** The schemas are those that the encoder needs the dataset to have. */
     private record Request(
@@ -50,9 +48,8 @@ final class Writer {
     private final ControlView control;
     private final Commands commands;
     private final Handover handover;
-    private final Lifetime lifetime;
-    /** By dataset: completes when the last batch in line has been sent or refused. */
-    private final Map<String, CompletableFuture<?>> lines = new ConcurrentHashMap<>();
+    /** Weak, since callers can make up names. A line's waiters and open appends keep it alive. */
+    private final LoadingCache<String, WriteLine> lines;
 
     Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
         this.handover = handover;
@@ -60,38 +57,31 @@ final class Writer {
         this.log = log;
         this.control = control;
         this.commands = commands;
-        this.lifetime = lifetime;
+        WriteRoom.Totals totals = new WriteRoom.Totals(Runtime.getRuntime().maxMemory());
+        lines = CacheBuilder.newBuilder()
+                .weakValues()
+                .build(CacheLoader.from(() -> new WriteLine(loop, lifetime, new WriteRoom(totals))));
     }
 
     CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
         Request request = new Request(name, schemas, encoder, session);
-        Dataset dataset = control.state().getDatasetsMap().get(name);
-        boolean direct = dataset != null && dataset.getStreamed() && !lines.containsKey(name);
-        EncodedWrites writes = direct ? tryEncode(request, dataset) : null;
-        return writes != null ? send(writes, session) : enqueue(request);
+        return lines.getUnchecked(name).submit(new Call(request, tryEncode(request, known(name))));
     }
 
-    private CompletableFuture<WriteResult> enqueue(Request request) {
-        long deadlineMs = loop.nowMs() + Commands.TIMEOUT_MS;
-        CompletableFuture<Void> passed = new CompletableFuture<>();
-        CompletableFuture<?> ahead = lines.put(request.name(), passed);
-        // On the loop, so that a long line doesn't unwind in one deep stack.
-        CompletableFuture<EncodedWrites> prepared = lifetime.bound((ahead == null ? completedFuture(null) : ahead)
-                .thenComposeAsync(unused -> prepare(request, deadlineMs), loop));
-        return prepared.handle((writes, failure) -> {
-                    try {
-                        return failure == null ? send(writes, request.session()) : completedFuture(refusal(failure));
-                    } finally {
-                        lines.remove(request.name(), passed);
-                        passed.complete(null);
-                    }
-                })
-                .thenCompose(result -> result);
+    void close() {
+        lines.asMap().values().forEach(WriteLine::close);
     }
 
-    private CompletableFuture<EncodedWrites> prepare(Request request, long deadlineMs) {
-        Dataset known = control.state().getDatasetsMap().get(request.name());
+    private @Nullable Dataset known(String name) {
+        return control.state().getDatasetsMap().get(name);
+    }
+
+    private CompletableFuture<EncodedWrites> prepare(Request request, @Nullable EncodedWrites early, long deadlineMs) {
+        Dataset known = known(request.name());
+        if (early != null && known != null && known.getId() == early.dataset.getId() && known.getStreamed()) {
+            return completedFuture(early);
+        }
         EncodedWrites writes = tryEncode(request, known);
         CompletableFuture<EncodedWrites> encoded = writes != null
                 ? completedFuture(writes)
@@ -134,15 +124,6 @@ final class Writer {
         return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs()).thenApply(dataset -> writes);
     }
 
-    /** Whatever became of a command that the batch needed, the batch itself was not sent. */
-    private static WriteResult refusal(Throwable failure) {
-        TarnException cause = TarnException.from(failure);
-        return WriteResult.refused(
-                cause.code() == ErrorCode.OUTCOME_UNKNOWN
-                        ? new TarnException(ErrorCode.UNAVAILABLE, "Nothing was written. " + cause.getMessage(), cause)
-                        : cause);
-    }
-
     private CompletableFuture<Long> append(Topic topic, EncodedWrites writes, int index) {
         StreamRecord record = writes.writes.get(index).record();
         if (!record.hasWindow()) {
@@ -167,12 +148,14 @@ final class Writer {
         return handedOver.thenRun(() -> session.observe(partition, position));
     }
 
-    private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session) {
+    private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, WriteLine line) {
         Topic topic = Topic.stream(writes.dataset.getId());
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
-            CompletableFuture<Long> saved = append(topic, writes, i);
+            long bytes = writes.bytes(i);
+            CompletableFuture<Long> saved =
+                    append(topic, writes, i).whenComplete((offset, failure) -> line.ended(partition, bytes));
             CompletableFuture<?> done = session == null
                     ? saved
                     : saved.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
@@ -181,5 +164,31 @@ final class Writer {
         return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(all -> WriteResult.of(
                         failures.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private final class Call implements WriteLine.Batch {
+        private final Request request;
+        private final @Nullable EncodedWrites encoded;
+        private final long deadlineMs = loop.nowMs() + Commands.TIMEOUT_MS;
+
+        Call(Request request, @Nullable EncodedWrites encoded) {
+            this.request = request;
+            this.encoded = encoded;
+        }
+
+        @Override
+        public @Nullable EncodedWrites encoded() {
+            return encoded;
+        }
+
+        @Override
+        public CompletableFuture<EncodedWrites> prepare() {
+            return Writer.this.prepare(request, encoded, deadlineMs);
+        }
+
+        @Override
+        public CompletableFuture<WriteResult> send(EncodedWrites writes, WriteLine line) {
+            return Writer.this.send(writes, request.session(), line);
+        }
     }
 }

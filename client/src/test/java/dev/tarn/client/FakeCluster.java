@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
@@ -139,6 +140,10 @@ final class FakeCluster implements Transport {
     }
 
     TarnClient connect() {
+        return connect(log);
+    }
+
+    TarnClient connect(Log log) {
         return await(TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(1))
                 .connected());
     }

@@ -17,6 +17,9 @@ public final class Limits {
     /** One log record: the largest key and value, with room for framing. */
     public static final int LOG_RECORD_BYTES = VALUE_BYTES + (64 << 10);
 
+    /** A client holds writes back while more than this is on its way to their partition: four of the log's batches. */
+    public static final int UNSAVED_PARTITION_BYTES = 16 << 20;
+
     /** Set to {@code true} in the environment of servers and controllers, it lifts the budgets for bulk copies. */
     public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
 

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteWindow {
     private static final int BATCH_ROWS = 2_000;
     private static final long BATCH_BYTES = 1 << 20;
-    private static final long WINDOW_BYTES = 16 << 20;
+    /** With a row counted as larger than the client counts it, no batch is ever held back or refused as OVERLOADED. */
+    private static final long WINDOW_BYTES = Limits.UNSAVED_PARTITION_BYTES;
+
     private static final int ROW_OVERHEAD_BYTES = 256;
 
     private record Batch(Place first, Place last, int rows, long bytes, CompletableFuture<WriteResult> result) {}
