@@ -5,10 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Usually a batch goes at once, on the caller's thread. One that isn't ready, or finds no room in the log's queues,
  * waits in line, and so do those after it. A stall and an overload look alike at first, so the line is patient. Once a
- * batch has waited too long or the line is full, it sheds: whatever finds no room is refused at once, until a second
- * has passed without that.
+ * batch has waited too long or the line is full, it sheds: it refuses its waiters, and then at once whatever finds no
+ * room, until a second has passed without that.
  */
 final class WriteLine {
     /** Outlasts a failover of the log. */
@@ -25,7 +24,7 @@ final class WriteLine {
 
     private static final long CALM_MS = 1_000;
     private static final long POLL_MS = 2;
-    /** Reads share the loop. */
+    /** The reads' timers share the loop. */
     private static final int BATCHES_PER_TURN = 256;
     /** Stands in for the size of a batch that can't be encoded yet. */
     private static final long UNENCODED_BYTES = 4 << 10;
@@ -47,11 +46,12 @@ final class WriteLine {
     private final Loop loop;
     private final Lifetime lifetime;
     private final WriteRoom room;
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    /** Joined under the lock, but left without it, or many callers would starve the loop. Who removes one answers it. */
+    private volatile Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     /** Stays true until the last waiter has been sent, so that no newcomer passes it. */
     private boolean advancing;
 
-    private long shedUntilMs = Long.MIN_VALUE;
+    private volatile long shedUntilMs = Long.MIN_VALUE;
     /** Of the first waiter. Only the loop touches it. */
     private @Nullable CompletableFuture<EncodedWrites> prepared;
 
@@ -72,7 +72,7 @@ final class WriteLine {
             }
             boolean fits = room.fits(writes);
             if (!fits && shedding()) {
-                return completedFuture(shed());
+                return shed();
             }
             if (!fits || advancing) {
                 return lineUp(batch);
@@ -88,19 +88,14 @@ final class WriteLine {
 
     /** Refuses the waiters. The lifetime must have ended, so that no more come. */
     void close() {
-        List<Waiter> left;
-        synchronized (this) {
-            left = List.copyOf(waiters);
-            waiters.clear();
-        }
-        left.forEach(waiter -> waiter.result.complete(WriteResult.refused(Lifetime.closedError())));
+        refuse(detachWaiters(), Integer.MAX_VALUE, WriteResult.refused(Lifetime.closedError()));
     }
 
     private CompletableFuture<WriteResult> lineUp(Batch batch) {
         EncodedWrites writes = batch.encoded();
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
         if (!room.startWaiting(bytes)) {
-            return completedFuture(shed());
+            return shed();
         }
         Waiter waiter = new Waiter(batch, bytes, loop.nowMs(), new CompletableFuture<>());
         waiters.add(waiter);
@@ -113,24 +108,28 @@ final class WriteLine {
 
     private void advance() {
         for (int i = 0; i < BATCHES_PER_TURN; i++) {
-            Waiter first = firstOrRest();
+            Waiter first = waiters.peek();
             if (first == null) {
-                return;
-            }
-            if (!settle(first)) {
+                if (rest()) {
+                    return;
+                }
+            } else if (!settle(first)) {
                 loop.schedule(POLL_MS, this::advance);
+                return;
+            } else if (shedding()) {
+                dropWaiters();
                 return;
             }
         }
         loop.execute(this::advance);
     }
 
-    private synchronized @Nullable Waiter firstOrRest() {
+    private synchronized boolean rest() {
         advancing = !waiters.isEmpty();
-        return waiters.peek();
+        return !advancing;
     }
 
-    /** Sends or refuses the first waiter. Returns false if it must wait on. */
+    /** Answers the first waiter, or leaves it to be shed. Returns false if it must wait on. */
     private boolean settle(Waiter first) {
         if (prepared == null) {
             prepared = completedFuture(first.batch).thenCompose(Batch::prepare);
@@ -138,47 +137,80 @@ final class WriteLine {
         if (!prepared.isDone()) {
             return false;
         }
-        if (prepared.isCompletedExceptionally()) {
-            var unused = prepared.whenComplete((none, failure) -> refuse(first, unsent(failure)));
-            return true;
-        }
-        EncodedWrites writes = prepared.join();
-        if (room.fits(writes)) {
-            send(first, writes);
-        } else if (shedding() || loop.nowMs() - first.sinceMs >= PATIENCE_MS) {
-            refuse(first, shed());
-        } else {
+        if (prepared.isCompletedExceptionally() || room.fits(prepared.join())) {
+            answer(first, prepared);
+        } else if (loop.nowMs() - first.sinceMs >= PATIENCE_MS) {
+            startShedding();
+        } else if (!shedding()) {
             return false;
         }
+        prepared = null;
         return true;
     }
 
-    private void send(Waiter first, EncodedWrites writes) {
-        if (leave(first)) {
-            room.take(writes);
-            var unused = first.batch.send(writes, this).thenAccept(first.result::complete);
+    private void answer(Waiter first, CompletableFuture<EncodedWrites> ready) {
+        if (waiters.remove(first)) {
+            room.stopWaiting(first.bytes);
+            var unused = ready.handle((writes, failure) -> {
+                        if (failure != null) {
+                            return completedFuture(unsent(failure));
+                        }
+                        room.take(writes);
+                        return first.batch.send(writes, this);
+                    })
+                    .thenCompose(result -> result)
+                    .thenAccept(first.result::complete);
         }
     }
 
-    private void refuse(Waiter first, WriteResult refusal) {
-        if (leave(first)) {
-            first.result.complete(refusal);
+    /** Refusing a long line takes seconds. It is set aside first, so that newcomers keep the log busy meanwhile. */
+    private void dropWaiters() {
+        Queue<Waiter> dropped = detachWaiters();
+        CompletableFuture<Void> done = lifetime.bound(new CompletableFuture<>());
+        var unused = done.whenComplete((none, closed) -> refuse(dropped, Integer.MAX_VALUE, overloaded()));
+        refuseInTurns(dropped, done);
+    }
+
+    private synchronized Queue<Waiter> detachWaiters() {
+        Queue<Waiter> detached = waiters;
+        waiters = new ConcurrentLinkedQueue<>();
+        advancing = false;
+        return detached;
+    }
+
+    private void refuseInTurns(Queue<Waiter> dropped, CompletableFuture<Void> done) {
+        if (dropped.isEmpty()) {
+            done.complete(null);
+        } else {
+            loop.execute(() -> {
+                refuse(dropped, BATCHES_PER_TURN, overloaded());
+                refuseInTurns(dropped, done);
+            });
         }
     }
 
-    /** Returns false if {@link #close} has refused it meanwhile. */
-    private synchronized boolean leave(Waiter first) {
-        prepared = null;
-        room.stopWaiting(first.bytes);
-        return waiters.poll() != null;
+    private void refuse(Queue<Waiter> detached, int most, WriteResult refusal) {
+        Waiter waiter;
+        for (int i = 0; i < most && (waiter = detached.poll()) != null; i++) {
+            room.stopWaiting(waiter.bytes);
+            waiter.result.complete(refusal);
+        }
     }
 
-    private synchronized boolean shedding() {
+    private boolean shedding() {
         return loop.nowMs() < shedUntilMs;
     }
 
-    private synchronized WriteResult shed() {
+    private void startShedding() {
         shedUntilMs = loop.nowMs() + CALM_MS;
+    }
+
+    private CompletableFuture<WriteResult> shed() {
+        startShedding();
+        return completedFuture(overloaded());
+    }
+
+    private static WriteResult overloaded() {
         return WriteResult.refused(TarnException.remote(
                 ErrorCode.OVERLOADED, "Nothing was written: writes come faster than the log saves them"));
     }
