@@ -49,7 +49,7 @@ final class ExportCommand extends Subcommand {
                     scan.batch(find(dataset, batch));
                 }
                 long rows = out.finish();
-                print(Output.object().put("rows", rows), "Saved %,d rows in %s.".formatted(rows, file));
+                print(Output.object().put("rows", rows), "Saved %s in %s.".formatted(Output.count(rows, "row"), file));
             }
         }
     }

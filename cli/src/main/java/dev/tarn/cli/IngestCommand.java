@@ -95,7 +95,10 @@ final class IngestCommand extends Subcommand {
                         .put("messages", counts.messages())
                         .put("skipped", counts.skipped())
                         .put("writes", counts.writes()),
-                "Read %,d messages, skipped %,d, and saved %,d writes."
-                        .formatted(counts.messages(), counts.skipped(), counts.writes()));
+                "Read %s, skipped %,d, and saved %s."
+                        .formatted(
+                                Output.count(counts.messages(), "message"),
+                                counts.skipped(),
+                                Output.count(counts.writes(), "write")));
     }
 }

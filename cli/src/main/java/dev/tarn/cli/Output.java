@@ -25,6 +25,11 @@ final class Output {
                 .valueToTree(value);
     }
 
+    /** Such as "1 row" or "1,200 rows". */
+    static String count(long number, String noun) {
+        return "%,d %s%s".formatted(number, noun, number == 1 ? "" : "s");
+    }
+
     /** JSON is UTF-8 whatever the locale. */
     static PrintWriter utf8(OutputStream stream) {
         return new PrintWriter(stream, true, UTF_8);

@@ -92,7 +92,7 @@ final class PushCommand extends Subcommand {
 
     private void report(PushResult result) {
         String id = DatasetRows.pushId(result.pushId());
-        String keys = "%,d %s".formatted(result.keys(), result.keys() == 1 ? "key" : "keys");
+        String keys = Output.count(result.keys(), "key");
         ObjectNode document = Output.object()
                 .put("version", result.held() ? null : result.version())
                 .put("keys", result.keys())

@@ -1,10 +1,15 @@
 package dev.tarn.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -12,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tarn",
         description = "A serving store for machine-generated data.",
+        versionProvider = Tarn.Release.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             DemoCommand.class,
@@ -75,6 +81,17 @@ public final class Tarn {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show Tarn's version.")
+    boolean version;
+
+    static final class Release implements IVersionProvider {
+        @Override
+        public String[] getVersion() throws IOException {
+            String number = Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8);
+            return new String[] {"tarn " + number.strip()};
+        }
+    }
 
     public static void main(String[] args) {
         System.exit(commandLine().execute(args));

@@ -21,7 +21,7 @@ final class WriteCommand extends Subcommand {
     void run() {
         try (TarnClient client = connect()) {
             long rows = FileWrite.run(client, name, path);
-            print(Output.object().put("rows", rows), "Saved %,d %s.".formatted(rows, rows == 1 ? "row" : "rows"));
+            print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }
 }

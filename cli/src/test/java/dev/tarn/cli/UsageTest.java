@@ -42,6 +42,19 @@ class UsageTest {
     }
 
     @Test
+    void showsItsVersion() {
+        CommandResult result = run("--version");
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stdout()).matches("tarn \\d+\\.\\d+\\.\\d+\\S*\\R");
+    }
+
+    @Test
+    void oneOfAThingIsSingular() {
+        assertThat(Output.count(1, "row")).isEqualTo("1 row");
+        assertThat(Output.count(0, "row")).isEqualTo("0 rows");
+    }
+
+    @Test
     void aFailureIsOneLineAndExitsWithOne() {
         Path missing = dir.resolve("cluster.toml");
         assertThat(run("status", "--cluster", missing.toString()))
