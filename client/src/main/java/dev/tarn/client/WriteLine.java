@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Usually a batch goes at once, on the caller's thread. One that isn't ready, or finds no room in the log's queues,
  * waits in line, and so do those after it. A stall and an overload look alike at first, so the line is patient. Once a
  * batch has waited too long or the line is full, it sheds: it refuses its waiters, and then at once whatever finds no
- * room, until a second has passed without that.
+ * room, until some seconds have passed without that.
  */
 final class WriteLine {
     /** Outlasts a failover of the log. */
     static final long PATIENCE_MS = 10_000;
 
-    private static final long CALM_MS = 1_000;
+    /** Outlasts a caller's pause, after which its backlog would fill the line again. */
+    private static final long CALM_MS = 5_000;
+
     private static final long POLL_MS = 2;
     /** The reads' timers share the loop. */
     private static final int BATCHES_PER_TURN = 256;
@@ -49,7 +51,7 @@ final class WriteLine {
     /** Joined under the lock, but left without it, or many callers would starve the loop. Who removes one answers it. */
     private volatile Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     /** Stays true until the last waiter has been sent, so that no newcomer passes it. */
-    private boolean advancing;
+    private volatile boolean advancing;
 
     private volatile long shedUntilMs = Long.MIN_VALUE;
     /** Of the first waiter. Only the loop touches it. */
@@ -63,22 +65,17 @@ final class WriteLine {
 
     CompletableFuture<WriteResult> submit(Batch batch) {
         EncodedWrites writes = batch.encoded();
-        synchronized (this) {
-            if (lifetime.closed()) {
-                return completedFuture(WriteResult.refused(Lifetime.closedError()));
-            }
-            if (writes == null || !writes.dataset.getStreamed()) {
-                return lineUp(batch);
-            }
-            boolean fits = room.fits(writes);
-            if (!fits && shedding()) {
-                return shed();
-            }
-            if (!fits || advancing) {
-                return lineUp(batch);
-            }
-            room.take(writes);
+        if (writes == null || !writes.dataset.getStreamed()) {
+            return lineUp(batch);
         }
+        boolean fits = room.fits(writes);
+        if (!fits && shedding()) {
+            return shed();
+        }
+        if (!fits || advancing || lifetime.closed()) {
+            return lineUp(batch);
+        }
+        room.take(writes);
         return batch.send(writes, this);
     }
 
@@ -91,7 +88,10 @@ final class WriteLine {
         refuse(detachWaiters(), Integer.MAX_VALUE, WriteResult.refused(Lifetime.closedError()));
     }
 
-    private CompletableFuture<WriteResult> lineUp(Batch batch) {
+    private synchronized CompletableFuture<WriteResult> lineUp(Batch batch) {
+        if (lifetime.closed()) {
+            return completedFuture(WriteResult.refused(Lifetime.closedError()));
+        }
         EncodedWrites writes = batch.encoded();
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
         if (!room.startWaiting(bytes)) {

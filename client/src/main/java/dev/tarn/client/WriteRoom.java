@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.protocol.Limits;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,8 @@ final class WriteRoom {
     static final long CLIENT_BYTES = 64 << 20;
     /** A dataset may always have this much, so that another's overload doesn't shut it out. */
     private static final long OWN_BYTES = 1 << 20;
+    /** Holds 150,000 writes a second of 200 B through a failover of the log. */
+    private static final long MOST_WAITING_BYTES = 448 << 20;
 
     /** The counts that all datasets of a client share. */
     static final class Totals {
@@ -22,8 +25,8 @@ final class WriteRoom {
         private final AtomicLong sentBytes = new AtomicLong();
 
         Totals(long heapBytes) {
-            // A waiting write takes two to three times its size in heap.
-            maxWaitingBytes = Math.max(Limits.REQUEST_BYTES, heapBytes / 12);
+            // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
+            maxWaitingBytes = Longs.constrainToRange(heapBytes / 12, Limits.REQUEST_BYTES, MOST_WAITING_BYTES);
         }
     }
 
