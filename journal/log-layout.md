@@ -50,10 +50,10 @@ partition moves one batch per round trip. Batches now grow on demand to 1 MiB an
 `buffer.memory.allocation.strategy=incremental`. Kafka 4.4 marks that setting internal: check it on an upgrade.
 
 The stream's 1 MiB proved too little, and it now has 4 MiB too. One writer 80 ms from a partition's leader could move only
-about 4.5 to 5 MB/s, so a long run at 5 MB/s [failed now and then](../docs/rebuilds.md#long-runs). At 7 MB/s the wait grew by
-6 s in every 10, and from 15 s on every batch expired before its answer came. The client's read limits and the appender's
-back-off were suspected wrongly. The ceiling is higher now, but past it the writes still all expire, where refusing the
-excess early would save the rest.
+about 4.5 to 5 MB/s, so a long run at 5 MB/s failed now and then: once 13,571 of its 108,000 requests. With the leader forced
+80 ms away and 7 MB/s for 81 s, the wait grew by 6 s in every 10, from 15 s on every batch expired before its answer came,
+and 40,464 writes failed. With 4 MiB none did, and a save's p99 was 0.5 to 0.7 s. The client's read limits and the appender's
+back-off were suspected wrongly. Past the higher ceiling the client [refuses the excess](overload.md#writes).
 
 ## Not done
 

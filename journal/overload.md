@@ -38,6 +38,36 @@ The simulated figures are from `OverloadTest`: 50 clients offer 3,000 reads a se
 - **The scenario had stopped biting.** Queued reads share messages, so saturated servers answer 2.5 times the rate at which
   they are quick. Three times that rate was only 1.2 times their capacity. The peak is now the saturated rate.
 
+## Writes
+
+There were two collapses. Kafka's producer took whatever it was offered, so past a partition's capacity its queue grew until
+records expired in it. And the line in which writes waited for a dataset's stream to open had no bound, and encoded each on
+one thread. At 450,000 a second it never emptied, so that run had not been measuring the log at all.
+
+| One run each, on 10 cores | Before | After |
+|---|---|---|
+| 8,000 a second of 15 KB to three partitions, 80 ms apart; the fourth 10 s | 1,024 saved a second, p99 20 s | 4,414, p99 1.0 s |
+| 450,000 a second of 200 B on a cluster just started | None saved within its window, reads failed, and the run was stopped after 150 s | 211,000 to 286,000 saved a second |
+
+| Option | Result |
+|---|---|
+| Refuse in the log's appender | Not built. It sees records, so a batch would be partly saved, which a gateway must report as unknown |
+| Refuse once the oldest write is some seconds old | Not built. A failover looks the same, and by then ten times the load has queued ten times that wait |
+| Limit the queue to what was saved in the last seconds | Not built. Just after a stall that is nothing |
+| A window that follows delay, as for pushes | Not built. The stream would yield as much as the pushes that should yield to it |
+| **Fixed limits in flight, a patient line, and shedding once patience has failed** | Chosen. It estimates nothing. The price is up to 10 s of slow saves at the onset |
+
+The simulated clock showed none of what went wrong at 450,000 a second:
+
+- **Shedding the line one waiter at a time** never caught up, since newcomers joined its end. A quarter was saved, all
+  late. The line is now set aside whole.
+- **A line of 1 GB, and 1 s of calm,** saved 45,000 to 183,000 a second. The heap held 9 GB, and callers stalled for the
+  collector and on the line's lock. A cap of 448 MiB, 5 s of calm and no lock on the usual path were tried only together.
+
+With two of three log nodes paused for 11.5 s, 45 requests of 500 KB each went through HTTP, Redis and the Python client. Of
+each, 34 were saved, and 11 were refused as `OVERLOADED` and later read as absent. `tarn write` and `tarn ingest` each saved all
+4,000 rows of 50 KB through the same pause.
+
 ## A hot key
 
 | Option | Result |
