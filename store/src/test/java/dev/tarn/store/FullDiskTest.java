@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A limit on file size stands in for a full disk: the kernel takes part of a write, then refuses. */
@@ -47,6 +49,14 @@ class FullDiskTest {
             base.seal(manifest(1, block(ATTEMPT, 0, 2200)), 0);
             assertThat(read(stream, base, 0, 3)).containsExactly("before", "after", "base-2");
         }
+    }
+
+    /** Linux refuses to sync a device. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFailedSyncIsDamageButAFileThatCantBeOpenedIsNot() {
+        assertFails(ErrorCode.CORRUPT, () -> Disk.sync(Path.of("/dev/null")));
+        assertFails(ErrorCode.UNAVAILABLE, () -> Disk.sync(dir.resolve("missing")));
     }
 
     private static void failWhileGathering(Path file) {
