@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,28 @@ class RebuildTest {
         rig.loop.schedule(0, () -> rig.server("a").paused = true);
         rig.pushVersion(102, rows("night 2"), "b", "c");
         assertThat(b.text(2, PUSHED)).isEqualTo("night 2");
+    }
+
+    /** At the budget's floor, the 50 MiB would take three seconds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowReadsDontDelayAPartitionThatNobodyServes(boolean inBase) throws IOException {
+        String large = "x".repeat(1 << 20);
+        rig.pushVersion(102, rows(inBase ? large : "small"), "a", "b", "c", "w");
+        rig.pushVersion(103, rows(inBase ? large : "small"), "a", "b", "c", "w");
+        KEYS.forEach(key -> rig.put(key, inBase ? "small" : large));
+        for (TestServer server : rig.replicas()) {
+            server.wipe();
+            server.readP99Micros = 50_000;
+        }
+        rig.replicas().forEach(TestServer::start);
+
+        Supplier<List<TestServer>> serving = () -> rig.replicas().stream()
+                .filter(server -> server.replica().getServing())
+                .toList();
+        rig.loop.runUntil(1_500, () -> !serving.get().isEmpty());
+        assertThat(serving.get().getFirst().text(3, PUSHED)).isEqualTo(inBase ? "small" : large);
+        rig.awaitServing("a", "b", "c", "w");
     }
 
     @Test

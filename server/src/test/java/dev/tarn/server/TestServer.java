@@ -52,6 +52,7 @@ final class TestServer implements Transport {
     final MemoryConnection log;
     boolean paused;
     boolean cutOff;
+    long readP99Micros;
 
     private final Rig rig;
     private final Loop loop;
@@ -72,7 +73,7 @@ final class TestServer implements Transport {
         Resources.Lane lane = new Resources.Lane(this, work);
         Resources resources = new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT);
         process = new Incarnation(
-                ServerCore.start(rig.cluster, node, resources, catalog, () -> 0),
+                ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),
                 new ReadService(catalog, loop, work, meters));
     }
 

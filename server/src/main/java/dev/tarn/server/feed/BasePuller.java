@@ -216,7 +216,12 @@ final class BasePuller {
     private void budgeted(Count from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
         Activity by = reading;
         by.when(
-                host.inbound().run(use(), Timing.BULK_TIMEOUT_MS, () -> by.start(step), BaseFeed::getSerializedSize),
+                host.inbound()
+                        .run(
+                                isRescue() ? Budget.Use.RESCUE : use(),
+                                Timing.BULK_TIMEOUT_MS,
+                                () -> by.start(step),
+                                BaseFeed::getSerializedSize),
                 feed -> {
                     host.count(from, feed.getSerializedSize());
                     hosted.sealIfComplete();
@@ -231,6 +236,11 @@ final class BasePuller {
                         giveUpSource();
                     }
                 });
+    }
+
+    /** The log is read for a version that is being served only when no peer has its base. */
+    private boolean isRescue() {
+        return LOG.equals(source) && use() == Budget.Use.REBUILD && !replica.servesCurrentVersion();
     }
 
     private Budget.Use use() {

@@ -150,9 +150,10 @@ final class LogReader implements StreamSource {
         if (replica.view().caughtUp()) {
             return replica.change(activity, host.resources().live().work(), job);
         }
+        // A replica that has yet to catch up reads the log only while no peer serves with more.
         return host.inbound()
                 .run(
-                        Budget.Use.REBUILD,
+                        Budget.Use.RESCUE,
                         Timing.BULK_TIMEOUT_MS,
                         () -> replica.change(activity, host.resources().bulk().work(), job),
                         written -> batch.bytes());

@@ -23,6 +23,8 @@ public final class Budget {
     private static final long BURST_MS = 20;
 
     public enum Use {
+        /** No replica can serve the data until this copy ends. An outage is worse than slow reads, so it isn't paced. */
+        RESCUE,
         REBUILD,
         PUSH
     }
@@ -59,7 +61,7 @@ public final class Budget {
     /** Starts the step when its turn comes, and charges what it moved. Fails with OVERLOADED after the patience. */
     public <T> CompletableFuture<T> run(
             Use use, long patienceMs, Supplier<CompletableFuture<T>> step, ToLongFunction<T> bytes) {
-        if (unlimited) {
+        if (unlimited || use == Use.RESCUE) {
             return step.get();
         }
         Deque<Runnable> queue = use == Use.REBUILD ? rebuilds : pushes;
