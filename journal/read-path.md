@@ -52,6 +52,26 @@ code. The backlog from that took some forty branches of Netty for the first time
 | Rehearse in process at the start | No gain: the first real request met other classes |
 | Rehearse over loopback, with backlogs | Kept. No cascade in three runs that overloaded the server, where two of three had one before |
 
+## A push on one core
+
+At half the peak, a push took p99 from 1.3 ms to 96 ms, and itself took 45 s. The collector's log showed pauses of 35 to 140 ms,
+and a heap that grew to 1 GB: the log's reader held about 50 MB while the budget made it wait, that outlived the survivor space,
+and each collection faulted in new memory to promote it. These are single runs at 1.6 million keys/s, the first four two at a time on 10 cores each.
+
+| Step | p99 in the push's windows | The push | Kept |
+|---|---|---|---|
+| As it was | 20 to 96 ms | 45 s | |
+| A thread that wakes every 0.7 ms, so that Linux reschedules between its 4 ms ticks | 3 to 133 ms | 43 s | |
+| A larger young generation, touched at the start | 3 to 40 ms. Pauses were 5 ms until the touched part ran out | 43 s | Yes |
+| That, without the weak references to recent blocks, which were suspected | 6 to 82 ms | 41 s | No |
+| The touched heap, and the reader holds 4 MiB a core and counts a push's waiting blocks for 5 s | 1.4 and 2.5 ms, on 22 cores | 15 s | Yes |
+| That, with the waking thread | 1.3 and 3.6 ms | 18 s | No. In C it cut stalls from 4 ms to under 1, but here it cost a tenth of the CPU and helped only p99.9 |
+
+## A client's first read
+
+Ten times the rehearsal in `connect`, and four real reads of 32 keys, gave 2 to 6 ms with one of 13, against 4 to 14. That costs
+every command 0.1 s and every client some of a quota, and still misses 5 ms, so it was not kept.
+
 ## Wrong guesses
 
 - **That the look-up was the cost.** At first it was a fifth of the core. The rest was the feed, the compiler and the kernel.
@@ -70,8 +90,8 @@ code. The backlog from that took some forty branches of Netty for the first time
   copying the value. A C program with no look-up takes 240 to 280, and Valkey about 715. Twice Valkey leaves 100 ns for all else.
 - **15 KB.** Both stores spend their time in the same kernel code, and Valkey copies once where Tarn copies twice. Tarn's core also
   fetches, writes and compacts 15 MB of updates a second, which takes 7 to 12% of it. Valkey overwrites memory.
-- **Twelve servers.** On 24 cores the load generator was the limit for both stores, near 6 million keys/s, with a Tarn server's
-  network thread 32% busy at 4 million. On a slower machine Tarn's tail was: p99 passed 5 ms with its servers 55% busy. The guess
-  is the pauses below, met four times a read; it was not profiled there.
+- **Twelve servers.** The load generator is the limit for both stores. On 22 cores, at 5.2 to 6.4 million keys/s, Tarn's five
+  client threads were 80 to 85% busy and the servers' network threads 30 to 36%. About half of the client's time is the kernel's.
+  Twice Valkey's servers at their own limit would take some 20 cores of clients.
 - **The tail.** A young collection stops the one core for 2 to 3 ms every few seconds, and a thread that gets the core may keep it
   for a 4 ms tick. Valkey has neither, so it holds 5 ms closer to its saturation.

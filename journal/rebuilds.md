@@ -58,3 +58,15 @@ by two followers, which makes them look hot. In a 512 MiB cgroup, 250 MiB of map
 
 Always dropping the pages, or direct I/O, would leave each new base cold even where memory is plentiful, so they are dropped
 only while free memory is short. The advice passes over mapped pages, which makes it safe on a base that is being served.
+
+## The budget prolonged an outage
+
+An independent check cut the power of every node during a burst of 64 KB writes to one partition. The log was back in 12 s, but
+that partition answered nowhere for 62 s. Stream stores aren't synced, so each replica had to fetch the burst again, and did so
+at 4 to 13 MB/s, to protect the latency of other datasets' reads. The fault scenarios never lose enough bytes to show this.
+
+| Option | Result |
+|---|---|
+| Sync stream stores | Not tried. It costs every write, and does nothing for wiped disks |
+| A higher floor | Not tried. Any floor is too low for some backlog, and it would hurt reads in every rebuild |
+| **Don't pace a replica that reads the log because no peer can serve** | Chosen, for streams and bases. Copies from peers stay paced, so the others follow slowly once one serves |
