@@ -122,3 +122,9 @@ probably as the one process that plays all 4,500 was short of CPU. The fold's co
 A drain is mostly the first step of a restart. While its replicas moved at once, clients could return only after they had
 been copied back: 1.5 to 2.3 s with tiny data, and as long as a rebuild with real data. With the same wait as for a server
 that is down, they return in 0.4 to 0.5 s. A drain for good starts 30 s later, which is little beside the copies.
+
+## Returning to the controller
+
+After all controllers had been down, servers that had fallen back on one another kept to those chains for 5 s or more, since a
+source counts as fresh for 2.5 s. Each hop adds up to 0.5 s, so reads reported a lag over 2 s. The scripted simulation showed it in
+2 of 300 schedules. A server now tries its preferred sources at every poll while its state is over 1 s old, and 2,000 schedules pass.

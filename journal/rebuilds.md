@@ -69,4 +69,4 @@ at 4 to 13 MB/s, to protect the latency of other datasets' reads. The fault scen
 |---|---|
 | Sync stream stores | Not tried. It costs every write, and does nothing for wiped disks |
 | A higher floor | Not tried. Any floor is too low for some backlog, and it would hurt reads in every rebuild |
-| **Don't pace a replica that reads the log because no peer can serve** | Chosen, for streams and bases. Copies from peers stay paced, so the others follow slowly once one serves |
+| **Don't pace a replica that reads the log because no peer can serve** | Chosen, for streams and bases. The partition then answered after 17 s, most of it the log starting. Copies from peers stay paced, so the others follow slowly once one serves |

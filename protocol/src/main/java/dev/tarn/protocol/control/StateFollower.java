@@ -36,6 +36,9 @@ public final class StateFollower implements AutoCloseable {
     private static final long TIMEOUT_MS = 1_500;
     private static final long LONGEST_TIMEOUT_MS = 6_000;
     private static final long STALE_MS = 2_500;
+    /** Each node on the way adds up to one poll's wait, so an answer this old has come through several. */
+    private static final long ROUNDABOUT_MS = 2 * WAIT_MS;
+
     private static final long RETRY_MS = 200;
     private static final long BUSY_RETRY_MS = 500;
     private static final long REFRESH_MS = 150;
@@ -153,6 +156,8 @@ public final class StateFollower implements AutoCloseable {
         timeoutMs = TIMEOUT_MS;
         if (!fresh) {
             moveOn(asked);
+            probePreferred(asked, PROBED_WHILE_STALE);
+        } else if (loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
             probePreferred(asked, PROBED_WHILE_STALE);
         } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
             probePreferred(asked, Integer.MAX_VALUE);
