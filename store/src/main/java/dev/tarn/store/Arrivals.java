@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Arrivals {
     private static final int RECENT_BLOCKS = 256;
+    /** A smaller block is cheap to read back. That also keeps the collector from steering a simulation. */
+    private static final int SMALLEST_RECENT_BYTES = 16 << 10;
 
     private final AtomicReferenceArray<@Nullable WeakReference<OffsetBlock>> recent =
             new AtomicReferenceArray<>(RECENT_BLOCKS);
@@ -30,7 +32,9 @@ final class Arrivals {
 
     /** Takes a block that lies at a position in the file, and whose bytes are in the range. */
     void add(OffsetBlock arrived, ArrayRange range, long position) {
-        recent.set((int) (arrived.getOffset() % RECENT_BLOCKS), new WeakReference<>(arrived));
+        if (range.length() >= SMALLEST_RECENT_BYTES) {
+            recent.set((int) (arrived.getOffset() % RECENT_BLOCKS), new WeakReference<>(arrived));
+        }
         List<BlockKeys> noted = keys.get();
         if (noting && noted != null) {
             try {
