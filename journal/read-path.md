@@ -67,6 +67,22 @@ and each collection faulted in new memory to promote it. These are single runs a
 | The touched heap, and the reader holds 4 MiB a core and counts a push's waiting blocks for 5 s | 1.4 and 2.5 ms, on 22 cores | 15 s | Yes |
 | That, with the waking thread | 1.3 and 3.6 ms | 18 s | No. In C it cut stalls from 4 ms to under 1, but here it cost a tenth of the CPU and helped only p99.9 |
 
+In turn on another machine, at 800,000 keys/s, the worst windows were 46, 10.3 and 9.7 ms before, and 3.4, 4.0 and 4.5 ms after.
+At 1.6 million, which is that machine's peak, neither held: 356 ms, 516 ms and failed reads before, and 166, 276 and 803 ms after.
+The suspect for such long backlogs is `LoneCore` itself, whose pauses for the compiler keep a nearly full server late. That was not tested.
+
+## On other machines
+
+Tarn's keys a second over Valkey's, before the change above.
+
+| Shape | Three runs | Tarn, keys/s a core | Machines |
+|---|---|---|---|
+| `100x256B` | 2.22, 1.84, 1.64 | 2.2 to 3.7 million | 8 cores, commit `89c5d33` |
+| `100x1KB` | 1.87, 1.56, 1.27 | 1.4 to 1.7 million | The same |
+| `10x15KB` | 0.67, 0.59, 0.58 | 81,000 to 146,000 | The same |
+| `1x1KB` | 1.54, 1.42, 1.26 | 470,000 to 570,000 | 32 slower cores, commit `0d65393` |
+| `cluster-100x1KB` | 0.92, 0.61, 0.54 | 155,000 to 206,000 | The same |
+
 ## A client's first read
 
 Ten times the rehearsal in `connect`, and four real reads of 32 keys, gave 2 to 6 ms with one of 13, against 4 to 14. That costs
@@ -90,7 +106,8 @@ every command 0.1 s and every client some of a quota, and still misses 5 ms, so 
   copying the value. A C program with no look-up takes 240 to 280, and Valkey about 715. Twice Valkey leaves 100 ns for all else.
 - **15 KB.** Both stores spend their time in the same kernel code, and Valkey copies once where Tarn copies twice. Tarn's core also
   fetches, writes and compacts 15 MB of updates a second, which takes 7 to 12% of it. Valkey overwrites memory.
-- **Twelve servers.** The load generator is the limit for both stores. On 22 cores, at 5.2 to 6.4 million keys/s, Tarn's five
+- **Twelve servers.** On a slow machine Tarn's tail is the limit, at 60% busy. The guess is the pauses below, met four times a
+  read; it was not profiled there. On 22 fast cores the load generator is, for both stores. At 5.2 to 6.4 million keys/s, Tarn's five
   client threads were 80 to 85% busy and the servers' network threads 30 to 36%. About half of the client's time is the kernel's.
   Twice Valkey's servers at their own limit would take some 20 cores of clients.
 - **The tail.** A young collection stops the one core for 2 to 3 ms every few seconds, and a thread that gets the core may keep it

@@ -93,3 +93,9 @@ is just the one that would answer wrongly. The simulation now also reads single 
 | An empty partition is an error; one of several rows silently wins | `anEmptyPartition…`, `aKeyThatIsPushedTwice…` |
 
 Those about speed, memory, compression and the encoding of keys can't show here.
+
+## A seed that didn't repeat
+
+One seed gave another run 5 times in 223 under frequent collections. A loading base keeps its last blocks by weak references,
+so the collector decided whether a follower got a block from memory or from a file with a flipped byte. Blocks under 16 KiB, as
+all simulated ones are, are now always read back, and 281 runs in a row agreed.
