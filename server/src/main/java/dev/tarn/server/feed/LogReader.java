@@ -8,7 +8,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
-import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources.Lane;
 import dev.tarn.store.StreamState;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -129,13 +129,7 @@ final class LogReader implements StreamSource {
 
     private void write(Batch batch) {
         heardMs = host.nowMs();
-        activity.when(submit(batch), written -> wrote(batch, written), failure -> {
-            if (failure.code() == ErrorCode.OVERLOADED) {
-                write(batch);
-            } else {
-                onFailure.accept(failure);
-            }
-        });
+        activity.when(submit(batch), written -> wrote(batch, written), onFailure);
     }
 
     private CompletableFuture<StreamWriter.Written> submit(Batch batch) {
@@ -147,16 +141,11 @@ final class LogReader implements StreamSource {
             Pause.forReads();
             return written;
         };
-        if (replica.view().caughtUp()) {
-            return replica.change(activity, host.resources().live().work(), job);
-        }
-        // A replica that has yet to catch up reads the log only while no peer serves with more.
-        return host.inbound()
-                .run(
-                        Budget.Use.RESCUE,
-                        Timing.BULK_TIMEOUT_MS,
-                        () -> replica.change(activity, host.resources().bulk().work(), job),
-                        written -> batch.bytes());
+        // Catching up isn't paced: a replica does that from the log only while no peer serves with more.
+        Lane lane = replica.view().caughtUp()
+                ? host.resources().live()
+                : host.resources().bulk();
+        return replica.change(activity, lane.work(), job);
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {
