@@ -72,6 +72,11 @@ public final class RawDataset {
         await(writeAsync(writes)).requireSaved();
     }
 
+    /** Completes once under 16 MiB are unsaved. A lone writer that awaits it before each batch is never refused for load. */
+    public CompletableFuture<Void> room() {
+        return writer.room(name);
+    }
+
     /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */
     public CompletableFuture<WriteResult> writeAsync(List<Write> writes) {
         return writeAsync(writes, null);

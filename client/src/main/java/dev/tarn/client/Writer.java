@@ -2,9 +2,6 @@ package dev.tarn.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
@@ -23,10 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Appends writes to a dataset's stream log, each once. Each dataset's {@link WriteLine} decides when. */
+/** Appends writes to a dataset's stream log, each once. The {@link WriteQueue} decides when. */
 final class Writer {
     /** The schemas are those that the encoder needs the dataset to have. */
     private record Request(
@@ -48,8 +46,7 @@ final class Writer {
     private final ControlView control;
     private final Commands commands;
     private final Handover handover;
-    /** Weak, since callers can make up names. A line's waiters and open appends keep it alive. */
-    private final LoadingCache<String, WriteLine> lines;
+    private final WriteQueue queue;
 
     Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
         this.handover = handover;
@@ -57,27 +54,29 @@ final class Writer {
         this.log = log;
         this.control = control;
         this.commands = commands;
-        WriteRoom.Totals totals = new WriteRoom.Totals(Runtime.getRuntime().maxMemory());
-        lines = CacheBuilder.newBuilder()
-                .weakValues()
-                .build(CacheLoader.from(() -> new WriteLine(loop, lifetime, new WriteRoom(totals))));
+        queue = new WriteQueue(loop, lifetime, Runtime.getRuntime().maxMemory());
     }
 
     CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
         Request request = new Request(name, schemas, encoder, session);
-        return lines.getUnchecked(name).submit(new Call(request, tryEncode(request, known(name))));
+        return queue.submit(name, new Call(request, tryEncode(request, known(name))));
+    }
+
+    CompletableFuture<Void> room(String name) {
+        return queue.room(name);
     }
 
     void close() {
-        lines.asMap().values().forEach(WriteLine::close);
+        queue.close();
     }
 
     private @Nullable Dataset known(String name) {
         return control.state().getDatasetsMap().get(name);
     }
 
-    private CompletableFuture<EncodedWrites> prepare(Request request, @Nullable EncodedWrites early, long deadlineMs) {
+    private CompletableFuture<EncodedWrites> prepare(
+            Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
         Dataset known = known(request.name());
         if (early != null && known != null && known.getId() == early.dataset.getId() && known.getStreamed()) {
             return completedFuture(early);
@@ -85,9 +84,8 @@ final class Writer {
         EncodedWrites writes = tryEncode(request, known);
         CompletableFuture<EncodedWrites> encoded = writes != null
                 ? completedFuture(writes)
-                : control.sync(deadlineMs - loop.nowMs())
-                        .thenCompose(
-                                state -> register(States.requireDataset(state, request.name(), 0), request, deadlineMs))
+                : synced.thenCompose(done -> register(
+                                States.requireDataset(control.state(), request.name(), 0), request, deadlineMs))
                         .thenApply(request::encode);
         return encoded.thenCompose(batch -> openStream(batch, deadlineMs));
     }
@@ -148,14 +146,14 @@ final class Writer {
         return handedOver.thenRun(() -> session.observe(partition, position));
     }
 
-    private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, WriteLine line) {
+    private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, IntConsumer ended) {
         Topic topic = Topic.stream(writes.dataset.getId());
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
-            long bytes = writes.bytes(i);
+            int index = i;
             CompletableFuture<Long> saved =
-                    append(topic, writes, i).whenComplete((offset, failure) -> line.ended(partition, bytes));
+                    append(topic, writes, i).whenComplete((offset, failure) -> ended.accept(index));
             CompletableFuture<?> done = session == null
                     ? saved
                     : saved.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
@@ -166,14 +164,17 @@ final class Writer {
                         failures.stream().map(CompletableFuture::join).toList()));
     }
 
-    private final class Call implements WriteLine.Batch {
+    private final class Call implements WriteQueue.Batch {
         private final Request request;
         private final @Nullable EncodedWrites encoded;
         private final long deadlineMs = loop.nowMs() + Commands.TIMEOUT_MS;
+        /** Begun at once, so that a run of bad batches shares one wait and doesn't hold up the lane for one each. */
+        private final CompletableFuture<?> synced;
 
         Call(Request request, @Nullable EncodedWrites encoded) {
             this.request = request;
             this.encoded = encoded;
+            synced = encoded == null ? control.sync(Commands.TIMEOUT_MS) : completedFuture(null);
         }
 
         @Override
@@ -183,12 +184,12 @@ final class Writer {
 
         @Override
         public CompletableFuture<EncodedWrites> prepare() {
-            return Writer.this.prepare(request, encoded, deadlineMs);
+            return Writer.this.prepare(request, encoded, synced, deadlineMs);
         }
 
         @Override
-        public CompletableFuture<WriteResult> send(EncodedWrites writes, WriteLine line) {
-            return Writer.this.send(writes, request.session(), line);
+        public CompletableFuture<WriteResult> send(EncodedWrites writes, IntConsumer ended) {
+            return Writer.this.send(writes, request.session(), ended);
         }
     }
 }

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +63,7 @@ class WriteOverloadTest {
         finishAfter(90);
         assertSavedInOrderOrNeverSent();
         assertThat(calls(call -> !call.saved()).get(0).tookMs())
-                .isBetween(WriteLine.PATIENCE_MS, WriteLine.PATIENCE_MS + 10);
+                .isBetween(WriteQueue.PATIENCE_MS, WriteQueue.PATIENCE_MS + 10);
     }
 
     @Test
@@ -109,7 +111,7 @@ class WriteOverloadTest {
         loop.runFor(10);
         offer("quiet", 20, 10, COLD);
         finishAfter(10);
-        assertThat(log.mostBytes).isBetween(WriteRoom.CLIENT_BYTES * 9 / 10, WriteRoom.CLIENT_BYTES + (1 << 20));
+        assertThat(log.mostBytes).isBetween(WriteQueue.SENT_BYTES * 9 / 10, WriteQueue.SENT_BYTES + (1 << 20));
         assertThat(calls(call -> call.keys.contains(COLD)))
                 .hasSize(200)
                 .allMatch(call -> call.saved() && call.tookMs() <= FarLog.SAVE_MS);
@@ -133,6 +135,91 @@ class WriteOverloadTest {
         assertThat((long) calls(call -> call.result == null).size() * VALUE_BYTES)
                 .isLessThan(Runtime.getRuntime().maxMemory() / 10);
         assertThat(calls.get(calls.size() - 1).result.failure().code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void aWriterThatAwaitsRoomIsNeverRefused() {
+        log.stalledUntilMs = loop.nowMs() + 12_000;
+        writeWhenThereIsRoom(3000);
+        finishAfter(20);
+
+        assertThat(calls).hasSize(3000).allMatch(Call::saved);
+        assertThat(log.mostBytes).isLessThan(Limits.UNSAVED_PARTITION_BYTES + VALUE_BYTES);
+    }
+
+    private void writeWhenThereIsRoom(int left) {
+        if (left > 0) {
+            var unused = client.raw("d")
+                    .room()
+                    .thenRunAsync(
+                            () -> {
+                                new Call("d", List.of(HOT));
+                                writeWhenThereIsRoom(left - 1);
+                            },
+                            loop);
+        }
+    }
+
+    @Test
+    void aDatasetThatFillsTheQueueLeavesAnotherRoomToWait() {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("quiet"));
+        cluster.changeDataset("d", dataset -> dataset.setStreamed(true));
+        loop.runFor(10);
+        while (calls.isEmpty() || calls.get(calls.size() - 1).result == null) {
+            new Call("d", List.of(HOT));
+        }
+        // It must wait for its stream to open.
+        Call quiet = new Call("quiet", List.of(COLD));
+        finishAfter(1);
+
+        assertThat(quiet.saved()).isTrue();
+    }
+
+    @Test
+    void badBatchesDoNotHoldUpAGoodOne() {
+        cluster.changeDataset("d", dataset -> dataset.setStreamed(true));
+        loop.runFor(10);
+        List<Write> bad = List.of(Write.delete(new byte[Limits.KEY_BYTES + 1]));
+        List<CompletableFuture<WriteResult>> refused = IntStream.range(0, 1000)
+                .mapToObj(i -> client.raw("d").writeAsync(bad))
+                .toList();
+        Call good = new Call("d", List.of(HOT));
+        finishAfter(1);
+
+        assertThat(refused).allMatch(result -> result.join().failure().code() == ErrorCode.TOO_LARGE);
+        assertThat(good.saved()).isTrue();
+        assertThat(good.tookMs()).isLessThanOrEqualTo(2 * FarLog.SAVE_MS);
+    }
+
+    @Test
+    void callersOnManyThreadsCannotPassTheLimitTogether() {
+        cluster.changeDataset("d", dataset -> dataset.setStreamed(true));
+        loop.runFor(10);
+        AtomicLong sent = new AtomicLong();
+        EncodedWrites writes = new EncodedWrites(
+                client.admin().state().getDatasetsOrThrow("d"), List.of(Write.put(HOT, new byte[4 << 20])));
+        WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
+            @Override
+            public EncodedWrites encoded() {
+                return writes;
+            }
+
+            @Override
+            public CompletableFuture<EncodedWrites> prepare() {
+                return new CompletableFuture<>();
+            }
+
+            @Override
+            public CompletableFuture<WriteResult> send(EncodedWrites unused, IntConsumer ended) {
+                sent.incrementAndGet();
+                return new CompletableFuture<>();
+            }
+        };
+        for (int round = 1; round <= 2000; round++) {
+            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), 0);
+            IntStream.range(0, 16).parallel().forEach(i -> queue.submit("d", neverSaved));
+            assertThat(sent).hasValue(4L * round);
+        }
     }
 
     @Test

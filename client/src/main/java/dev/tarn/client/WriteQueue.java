@@ -1,0 +1,356 @@
+package dev.tarn.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Longs;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's unsaved writes, bounded in bytes. Each dataset has a lane, whose batches are sent in the order of their
+ * calls or refused whole.
+ *
+ * <p>A write that the log's producer has taken can't be called back, and times out with its outcome unknown. So the
+ * producer gets only what keeps it busy, and the rest waits here, where it can still be refused. A stall and an overload
+ * look alike at first, so a lane is patient. Once a batch has waited too long or the queue is full, the lane sheds: it
+ * refuses its waiters, and then at once whatever finds no room, until some seconds have passed without that.
+ *
+ * <p>Thread-safe. One lock guards all counts and lanes; batches are encoded, sent and answered outside it. Usually a
+ * batch is sent on its caller's thread, and otherwise on the loop.
+ */
+final class WriteQueue {
+    static final long SENT_BYTES = 64 << 20;
+    /** Outlasts a failover of the log. */
+    static final long PATIENCE_MS = 10_000;
+
+    /** A dataset may always have this much sent and this much waiting, so that another's overload can't shut it out. */
+    private static final long OWN_BYTES = 1 << 20;
+    /** Holds 150,000 writes a second of 200 B through a failover of the log. */
+    private static final long MOST_WAITING_BYTES = 448 << 20;
+    /** Outlasts a caller's pause, after which its backlog would fill the lane again. */
+    private static final long CALM_MS = 5_000;
+
+    private static final long POLL_MS = 2;
+    /** The reads' timers share the loop. */
+    private static final long BYTES_PER_TURN = 256 << 10;
+
+    private static final int REFUSALS_PER_TURN = 256;
+    /** Stands in for the size of a batch that can't be encoded yet. */
+    private static final long UNENCODED_BYTES = 4 << 10;
+
+    interface Batch {
+        /** Null if the batch needs a newer state or a new schema. */
+        @Nullable
+        EncodedWrites encoded();
+
+        /** Called once, when a batch that had to wait is first in its lane. */
+        CompletableFuture<EncodedWrites> prepare();
+
+        /** Must report the index of each write whose append has ended, before the result completes. */
+        CompletableFuture<WriteResult> send(EncodedWrites writes, IntConsumer ended);
+    }
+
+    private static final class Waiter {
+        final Batch batch;
+        final long bytes;
+        final long sinceMs;
+        final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+        /** Only the loop touches it. */
+        @Nullable
+        CompletableFuture<EncodedWrites> prepared;
+
+        Waiter(Batch batch, long bytes, long sinceMs) {
+            this.batch = batch;
+            this.bytes = bytes;
+            this.sinceMs = sinceMs;
+        }
+    }
+
+    private static final class Lane {
+        final String dataset;
+        final Map<Integer, Long> sentByPartition = new HashMap<>();
+        final List<CompletableFuture<Void>> awaitingRoom = new ArrayList<>();
+        Deque<Waiter> waiters = new ArrayDeque<>();
+        long sentBytes;
+        long waitingBytes;
+        /** Stays true until the last waiter has been sent, so that no newcomer passes it. */
+        boolean advancing;
+
+        long shedUntilMs = Long.MIN_VALUE;
+
+        Lane(String dataset) {
+            this.dataset = dataset;
+        }
+
+        boolean hasRoom() {
+            return sentBytes + waitingBytes <= Limits.UNSAVED_PARTITION_BYTES;
+        }
+    }
+
+    private enum Step {
+        SEND,
+        FAIL,
+        WAIT,
+        SHED,
+        GONE
+    }
+
+    private final Loop loop;
+    private final Lifetime lifetime;
+    private final long maxWaitingBytes;
+    /** Only those that hold something, since callers can make up names. */
+    private final Map<String, Lane> lanes = new HashMap<>();
+    /** The waiters of lanes that have shed. Refusing millions takes seconds, in which newcomers keep the log busy. */
+    private final Deque<Deque<Waiter>> dropped = new ArrayDeque<>();
+
+    private long sentBytes;
+    private long waitingBytes;
+
+    WriteQueue(Loop loop, Lifetime lifetime, long heapBytes) {
+        this.loop = loop;
+        this.lifetime = lifetime;
+        // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
+        maxWaitingBytes = Longs.constrainToRange(heapBytes / 12, Limits.REQUEST_BYTES, MOST_WAITING_BYTES);
+    }
+
+    CompletableFuture<WriteResult> submit(String dataset, Batch batch) {
+        EncodedWrites writes = batch.encoded();
+        if (writes != null && writes.records.length == 0) {
+            return batch.send(writes, index -> {});
+        }
+        long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
+        Lane lane;
+        synchronized (this) {
+            if (lifetime.closed()) {
+                return completedFuture(WriteResult.refused(Lifetime.closedError()));
+            }
+            lane = lanes.computeIfAbsent(dataset, Lane::new);
+            if (writes == null || !writes.dataset.getStreamed()) {
+                return enqueue(lane, batch, bytes);
+            }
+            boolean fits = fits(lane, writes);
+            if (!fits && isShedding(lane)) {
+                return shed(lane);
+            }
+            if (!fits || lane.advancing) {
+                return enqueue(lane, batch, bytes);
+            }
+            take(lane, writes);
+        }
+        return send(lane, batch, writes);
+    }
+
+    /** Completes once the dataset's next batch would go at once, if no other caller writes. */
+    synchronized CompletableFuture<Void> room(String dataset) {
+        Lane lane = lanes.get(dataset);
+        if (lane == null || lane.hasRoom()) {
+            return completedFuture(null);
+        }
+        CompletableFuture<Void> room = lifetime.bound(new CompletableFuture<>());
+        lane.awaitingRoom.add(room);
+        return room;
+    }
+
+    /** Refuses the waiters. The lifetime must have ended, so that no more come. */
+    void close() {
+        synchronized (this) {
+            List.copyOf(lanes.values()).forEach(this::dropWaiters);
+        }
+        refuseDropped(Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<WriteResult> enqueue(Lane lane, Batch batch, long bytes) {
+        boolean withinOwnShare = batch.encoded() != null && lane.waitingBytes + bytes <= OWN_BYTES;
+        if (waitingBytes > maxWaitingBytes && !withinOwnShare) {
+            return shed(lane);
+        }
+        Waiter waiter = new Waiter(batch, bytes, loop.nowMs());
+        lane.waiters.add(waiter);
+        lane.waitingBytes += bytes;
+        waitingBytes += bytes;
+        if (!lane.advancing) {
+            lane.advancing = true;
+            loop.execute(() -> advance(lane));
+        }
+        return waiter.result;
+    }
+
+    private void advance(Lane lane) {
+        for (long turnBytes = 0; turnBytes < BYTES_PER_TURN; ) {
+            Waiter first = firstOrRest(lane);
+            if (first == null) {
+                return;
+            }
+            if (first.prepared == null) {
+                first.prepared = completedFuture(first.batch).thenCompose(Batch::prepare);
+            }
+            CompletableFuture<EncodedWrites> prepared = first.prepared;
+            switch (decide(lane, first, prepared)) {
+                case SEND -> {
+                    var unused = send(lane, first.batch, prepared.join()).thenAccept(first.result::complete);
+                }
+                case FAIL ->
+                    first.result.complete(
+                            prepared.handle((none, failure) -> unsent(failure)).join());
+                case WAIT -> {
+                    loop.schedule(POLL_MS, () -> advance(lane));
+                    return;
+                }
+                case SHED -> {
+                    refuseDropped(REFUSALS_PER_TURN);
+                    return;
+                }
+                case GONE -> {}
+            }
+            turnBytes += first.bytes;
+        }
+        loop.execute(() -> advance(lane));
+    }
+
+    private synchronized @Nullable Waiter firstOrRest(Lane lane) {
+        lane.advancing = !lane.waiters.isEmpty();
+        tidy(lane);
+        return lane.waiters.peek();
+    }
+
+    /** Takes the first waiter out of its lane unless it must wait on, and takes its room in the same step. */
+    private synchronized Step decide(Lane lane, Waiter first, CompletableFuture<EncodedWrites> prepared) {
+        if (!first.equals(lane.waiters.peek())) {
+            return Step.GONE;
+        }
+        if (!prepared.isDone()) {
+            return Step.WAIT;
+        }
+        boolean failed = prepared.isCompletedExceptionally();
+        boolean shedsBacklog = isShedding(lane) && lane.waiters.size() > 1;
+        if (failed || (!shedsBacklog && fits(lane, prepared.join()))) {
+            lane.waiters.remove();
+            lane.waitingBytes -= first.bytes;
+            waitingBytes -= first.bytes;
+            if (!failed) {
+                take(lane, prepared.join());
+            }
+            return failed ? Step.FAIL : Step.SEND;
+        }
+        if (!isShedding(lane) && loop.nowMs() - first.sinceMs < PATIENCE_MS) {
+            return Step.WAIT;
+        }
+        lane.shedUntilMs = loop.nowMs() + CALM_MS;
+        lane.advancing = false;
+        dropWaiters(lane);
+        return Step.SHED;
+    }
+
+    /** A batch fits while its limits are not yet passed, so one of any size gets through. */
+    private boolean fits(Lane lane, EncodedWrites writes) {
+        if (lane.sentBytes > Limits.UNSAVED_PARTITION_BYTES) {
+            for (int partition : writes.partitions) {
+                if (lane.sentByPartition.getOrDefault(partition, 0L) > Limits.UNSAVED_PARTITION_BYTES) {
+                    return false;
+                }
+            }
+        }
+        return sentBytes <= SENT_BYTES || lane.sentBytes <= OWN_BYTES;
+    }
+
+    private void take(Lane lane, EncodedWrites writes) {
+        for (int i = 0; i < writes.records.length; i++) {
+            count(lane, writes.partitions[i], writes.bytes(i));
+        }
+    }
+
+    private CompletableFuture<WriteResult> send(Lane lane, Batch batch, EncodedWrites writes) {
+        return batch.send(writes, index -> ended(lane, writes.partitions[index], writes.bytes(index)));
+    }
+
+    private synchronized void ended(Lane lane, int partition, long bytes) {
+        count(lane, partition, -bytes);
+        tidy(lane);
+    }
+
+    private void count(Lane lane, int partition, long bytes) {
+        lane.sentByPartition.merge(partition, bytes, Long::sum);
+        lane.sentBytes += bytes;
+        sentBytes += bytes;
+    }
+
+    /** Wakes those who await room, and forgets a lane that holds nothing. */
+    private void tidy(Lane lane) {
+        if (!lane.awaitingRoom.isEmpty() && lane.hasRoom() && !lifetime.closed()) {
+            lane.awaitingRoom.forEach(room -> loop.execute(() -> room.complete(null)));
+            lane.awaitingRoom.clear();
+        }
+        if (lane.sentBytes == 0 && !lane.advancing) {
+            lanes.remove(lane.dataset, lane);
+        }
+    }
+
+    private boolean isShedding(Lane lane) {
+        return loop.nowMs() < lane.shedUntilMs;
+    }
+
+    private CompletableFuture<WriteResult> shed(Lane lane) {
+        lane.shedUntilMs = loop.nowMs() + CALM_MS;
+        tidy(lane);
+        return completedFuture(overloaded());
+    }
+
+    /** Their bytes count for the client until they have been refused. */
+    private void dropWaiters(Lane lane) {
+        if (!lane.waiters.isEmpty()) {
+            dropped.add(lane.waiters);
+            lane.waiters = new ArrayDeque<>();
+            lane.waitingBytes = 0;
+        }
+        tidy(lane);
+    }
+
+    private void refuseDropped(int most) {
+        WriteResult refusal = lifetime.closed() ? WriteResult.refused(Lifetime.closedError()) : overloaded();
+        for (int i = 0; i < most; i++) {
+            Waiter waiter = nextDropped();
+            if (waiter == null) {
+                return;
+            }
+            waiter.result.complete(refusal);
+        }
+        loop.execute(() -> refuseDropped(most));
+    }
+
+    private synchronized @Nullable Waiter nextDropped() {
+        if (dropped.isEmpty()) {
+            return null;
+        }
+        Waiter waiter = dropped.element().remove();
+        if (dropped.element().isEmpty()) {
+            dropped.remove();
+        }
+        waitingBytes -= waiter.bytes;
+        return waiter;
+    }
+
+    private static WriteResult overloaded() {
+        return WriteResult.refused(TarnException.remote(
+                ErrorCode.OVERLOADED, "Nothing was written: writes come faster than the log saves them"));
+    }
+
+    /** Whatever became of a command that the batch needed, the batch itself was not sent. */
+    private static WriteResult unsent(Throwable failure) {
+        TarnException cause = TarnException.from(failure);
+        return WriteResult.refused(
+                cause.code() == ErrorCode.OUTCOME_UNKNOWN
+                        ? new TarnException(ErrorCode.UNAVAILABLE, "Nothing was written. " + cause.getMessage(), cause)
+                        : cause);
+    }
+}
