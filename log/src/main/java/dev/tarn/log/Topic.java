@@ -1,8 +1,15 @@
 package dev.tarn.log;
 
-/** One log. Ids are random, so a name is never used twice. */
-public record Topic(Kind kind, long datasetId, long pushId) {
-    public static final Topic CONTROL = new Topic(Kind.CONTROL, 0, 0);
+import dev.tarn.proto.Dataset;
+
+/**
+ * One log. Ids are random, so Tarn never uses a name twice.
+ *
+ * @param identity what the log gave the topic when it was made, or 0 for whichever has the name. An append fails with
+ *     CORRUPT if someone has made another topic of that name
+ */
+public record Topic(Kind kind, long datasetId, long pushId, long identity) {
+    public static final Topic CONTROL = new Topic(Kind.CONTROL, 0, 0, 0);
 
     public enum Kind {
         CONTROL,
@@ -11,10 +18,19 @@ public record Topic(Kind kind, long datasetId, long pushId) {
     }
 
     public static Topic stream(long datasetId) {
-        return new Topic(Kind.STREAM, datasetId, 0);
+        return new Topic(Kind.STREAM, datasetId, 0, 0);
+    }
+
+    /** The very topic that was made for the dataset. Append through this. */
+    public static Topic stream(Dataset dataset) {
+        return stream(dataset.getId()).withIdentity(dataset.getTopicId());
     }
 
     public static Topic batch(long datasetId, long pushId) {
-        return new Topic(Kind.BATCH, datasetId, pushId);
+        return new Topic(Kind.BATCH, datasetId, pushId, 0);
+    }
+
+    public Topic withIdentity(long other) {
+        return new Topic(kind, datasetId, pushId, other);
     }
 }

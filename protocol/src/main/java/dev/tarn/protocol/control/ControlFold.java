@@ -46,7 +46,7 @@ public final class ControlFold {
                 case COMMAND -> command(next, offset, record.getCommand());
                 case DECISION -> decision(next, offset, record.getDecision());
                 case CLAIM_REGION -> RegionRules.claim(next, record.getClaimRegion());
-                case SNAPSHOT, CHANGE_NOT_SET -> {}
+                case SNAPSHOT, SNAPSHOT_PART, FOUND, CHANGE_NOT_SET -> {}
             }
         } catch (TarnException rejection) {
             return new Outcome(state.toBuilder().setNextOffset(offset + 1).build(), rejection, record.hasCommand());
@@ -85,7 +85,8 @@ public final class ControlFold {
             case DRAIN_REGION -> RegionRules.drainRegion(state, command.getDrainRegion());
             case DRAIN_SERVER -> RegionRules.drainServer(state, command.getDrainServer());
             case REMOVE_SERVER -> RegionRules.removeServer(state, command.getRemoveServer());
-            case ACTION_NOT_SET -> throw Rejections.invalid("The command has no action that this release knows");
+            case SET_MEMBERS, ACTION_NOT_SET ->
+                throw Rejections.invalid("The command has no action that this release knows");
             default -> state.putDatasets(command.getDataset(), changeDataset(state, offset, command));
         }
     }
@@ -119,7 +120,8 @@ public final class ControlFold {
             case PLAN -> decision.getPlan().getPlacesList().forEach(place -> DatasetRules.place(state, region, place));
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
-            case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
+            case AUDIT, ACTION_NOT_SET ->
+                throw Rejections.invalid("The decision has no action that this release knows");
         }
     }
 

@@ -36,6 +36,26 @@ public final class States {
 
     private States() {}
 
+    /**
+     * Whether the cluster has gone on to format 2. Until then nodes that know only format 1 fold the same records, so
+     * every rule must give what theirs give, and nothing may be written that they would misread.
+     */
+    public static boolean upgraded(ClusterStateOrBuilder state) {
+        return state.getLogId() != 0;
+    }
+
+    /** Throws CONFLICT, with {@code what} as the message's subject, unless the cluster is {@link #upgraded}. */
+    public static void requireUpgraded(ClusterStateOrBuilder state, String what) {
+        if (!upgraded(state)) {
+            throw Rejections.conflict(what + " needs every controller and server to run this release");
+        }
+    }
+
+    /** Whether the server was removed for good, and has not been restored. */
+    public static boolean removed(ClusterStateOrBuilder state, String server) {
+        return state.getRemovedServersList().contains(server);
+    }
+
     /** Whether the region's heartbeats reach the control log. */
     public static boolean alive(ClusterStateOrBuilder state, String region) {
         Region known = state.getRegionsOrDefault(region, Region.getDefaultInstance());
