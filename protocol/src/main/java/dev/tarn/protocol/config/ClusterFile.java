@@ -120,7 +120,7 @@ public final class ClusterFile {
     }
 
     private static NodeConfig parseNode(Settings node, Path folder) {
-        node.allowOnly(List.of("name", "role", "region", "zone", "host", "listen", "port", "dir"));
+        node.allowOnly(List.of("name", "role", "region", "zone", "host", "listen", "port", "dir", "aliases"));
         String name = node.name("name");
         String host = node.text("host");
         if (HostAndPort.fromString(host).hasPort()) {
@@ -134,7 +134,8 @@ public final class ClusterFile {
                 host,
                 node.text("listen", host),
                 node.integer("port", 1, LAST_PORT - NodeConfig.PORTS + 1),
-                folder.resolve(node.text("dir", "data/" + name)).normalize().toString());
+                folder.resolve(node.text("dir", "data/" + name)).normalize().toString(),
+                node.list("aliases"));
     }
 
     private static String format(NodeConfig node, Path folder) {
@@ -147,6 +148,7 @@ public final class ClusterFile {
                 + (node.listen().equals(node.host()) ? "" : "\nlisten = " + quote(node.listen()))
                 + "\nport = " + node.port()
                 + "\ndir = " + quotePath(node.dir(), folder)
+                + (node.aliases().isEmpty() ? "" : "\naliases = " + Lists.transform(node.aliases(), ClusterFile::quote))
                 + "\n";
     }
 

@@ -1,6 +1,7 @@
 package dev.tarn.protocol.config;
 
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * One process of a cluster. It may use {@link #PORTS} ports from {@code port} on.
@@ -9,12 +10,26 @@ import java.io.Serializable;
  * @param host the name by which others reach it
  * @param listen the address that it binds
  * @param dir holds its data, and nothing else
+ * @param aliases its other host names, such as a load balancer's, for its certificate
  */
 public record NodeConfig(
-        String name, Role role, String region, String zone, String host, String listen, int port, String dir)
+        String name,
+        Role role,
+        String region,
+        String zone,
+        String host,
+        String listen,
+        int port,
+        String dir,
+        List<String> aliases)
         implements Serializable {
 
     public static final int PORTS = 4;
+
+    public NodeConfig(
+            String name, Role role, String region, String zone, String host, String listen, int port, String dir) {
+        this(name, role, region, zone, host, listen, port, dir, List.of());
+    }
 
     /** Tarn's protocol on a server or controller, Kafka's on a log node, and HTTP on a gateway. */
     public String address() {

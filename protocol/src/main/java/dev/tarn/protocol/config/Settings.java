@@ -31,6 +31,15 @@ record Settings(JsonNode table, String label) {
         return table.has(key) ? text(key) : fallback;
     }
 
+    /** An optional array of texts. */
+    List<String> list(String key) {
+        JsonNode value = table.path(key);
+        if (table.has(key) && !(value.isArray() && value.valueStream().allMatch(JsonNode::isTextual))) {
+            throw wrong(key, "a list of texts in quotes");
+        }
+        return value.valueStream().map(JsonNode::asText).toList();
+    }
+
     String name(String key) {
         String name = text(key);
         if (!NAME.matcher(name).matches()) {
