@@ -8,6 +8,12 @@ public final class Limits {
     /** The values of one batch-get, or the writes of one request, together. */
     public static final int REQUEST_BYTES = 64 << 20;
 
+    public static final int WRITE_ID_BYTES = 256;
+    /** For how long, on the log's clock, a write's id keeps a repeat from counting. */
+    public static final long ID_WINDOW_MS = 600_000;
+    /** The most items that an append may keep in a list. */
+    public static final int KEEP_LAST = 100_000;
+
     public static final int PARTITIONS = 16_384;
     /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */
     public static final int REPLICAS = 21;
