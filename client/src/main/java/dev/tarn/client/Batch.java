@@ -2,33 +2,34 @@ package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A request's keys, checked and hashed, with what its session demands of each. */
+/** A request's keys, hashed, with what its session demands of each. */
 final class Batch {
     final int[] partitions;
     final long versionFloor;
 
     private final long datasetId;
+    private final int schemas;
+    private final long deadlineMs;
     private final byte[][] keys;
     private final long[] minPositions;
     private final @Nullable View view;
 
     Batch(ReadRequest request, Dataset dataset) {
         List<byte[]> encoded = request.keys().apply(dataset);
-        Limits.check("The number of keys in a request", encoded.size(), Limits.KEYS_PER_REQUEST);
         datasetId = dataset.getId();
         view = request.view();
+        schemas = view == null ? 0 : dataset.getSchemasCount();
+        deadlineMs = request.deadlineMs();
         keys = encoded.toArray(new byte[encoded.size()][]);
         partitions = new int[keys.length];
         minPositions = new long[keys.length];
         int partitionCount = dataset.getSpec().getPartitions();
         for (int i = 0; i < keys.length; i++) {
-            Limits.checkKey(keys[i]);
             partitions[i] = KeyHash.partition(KeyHash.of(keys[i]), partitionCount);
         }
         Session session = request.session();
@@ -46,8 +47,9 @@ final class Batch {
     }
 
     GetRequest requestFor(Part part, long version) {
+        int timeoutMs = (int) (deadlineMs - part.sentMs);
         if (part.size == keys.length) {
-            return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view, true);
+            return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view, true, timeoutMs, schemas);
         }
         byte[][] partKeys = new byte[part.size][];
         long[] partPositions = new long[part.size];
@@ -55,6 +57,6 @@ final class Batch {
             partKeys[i] = keys[part.keys[i]];
             partPositions[i] = minPositions[part.keys[i]];
         }
-        return new GetRequest(datasetId, version, partKeys, partPositions, part.waitMs, view, true);
+        return new GetRequest(datasetId, version, partKeys, partPositions, part.waitMs, view, true, timeoutMs, schemas);
     }
 }

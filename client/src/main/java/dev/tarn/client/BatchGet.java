@@ -23,6 +23,9 @@ final class BatchGet {
     /** Past this age, a part has failed even if its server answers others. */
     private static final long STALL_MS = 2000;
 
+    /** With less time left, a read takes the version that is at hand. Waiting or going abroad could cost it all. */
+    private static final long HURRY_MS = 250;
+
     private static final long BAD_LAG_MS = 5000;
     private static final long SHUN_MS = 1000;
     private static final long SHUN_OVERLOADED_MS = 50;
@@ -103,8 +106,8 @@ final class BatchGet {
             resume();
         }
         List<Part> parts = plan(nowMs);
-        while (read.isStuckOnVersion() && route.versionBefore(read.version) >= batch.versionFloor) {
-            moveTo(route.versionBefore(read.version));
+        while (read.isStuckOnVersion() && mayFallBack()) {
+            moveTo(route.fallbackFrom(read.version));
             parts = plan(nowMs);
         }
         if (read.isStuck()) {
@@ -113,14 +116,18 @@ final class BatchGet {
         return parts;
     }
 
+    private boolean mayFallBack() {
+        return route.fallbackFrom(read.version) >= batch.versionFloor;
+    }
+
     /** Plans again for keys that went to a server that is down, since those don't wait. */
     private List<Part> plan(long nowMs) {
         if (backingOff || !read.hasUnsent()) {
             return List.of();
         }
-        List<Part> parts = read.plan(route, nowMs, graceMs, unreached, salt++);
+        List<Part> parts = read.plan(route, nowMs, deadlineMs, graceMs, unreached, salt++);
         while (read.hasUnsent()) {
-            parts.addAll(read.plan(route, nowMs, graceMs, unreached, salt++));
+            parts.addAll(read.plan(route, nowMs, deadlineMs, graceMs, unreached, salt++));
         }
         return parts;
     }
@@ -150,9 +157,17 @@ final class BatchGet {
         }
         if (reply.currentVersion() > newestVersion) {
             newestVersion = reply.currentVersion();
-            route.newestVersion.accumulateAndGet(newestVersion, Math::max);
+            if (!part.replica.remote()) {
+                // What one read has seen abroad must not send the client's other reads there too.
+                route.newestVersion.accumulateAndGet(newestVersion, Math::max);
+            }
             sessionAhead |= isSessionAhead();
             moveTo(newestVersion);
+        } else if (origin == read
+                && reply.currentVersion() < read.version
+                && deadlineMs - nowMs < HURRY_MS
+                && mayFallBack()) {
+            moveTo(route.fallbackFrom(read.version));
         } else if (origin == read && reply.lagMs() > BAD_LAG_MS && mayFindFresher(part, nowMs)) {
             read.release(part);
         } else if (origin == read) {

@@ -33,7 +33,6 @@ final class CachedRead {
         Dataset dataset = route.dataset;
         datasetId = dataset.getId();
         keys = whole.keys().apply(dataset);
-        Limits.check("The number of keys in a request", keys.size(), Limits.KEYS_PER_REQUEST);
         hashes = new long[keys.size()];
         partitions = new int[keys.size()];
         for (int i = 0; i < hashes.length; i++) {
@@ -73,6 +72,7 @@ final class CachedRead {
         return new ReadRequest(
                 whole.dataset(),
                 dataset -> missed,
+                whole.repeats(),
                 whole.view(),
                 whole.session(),
                 null,

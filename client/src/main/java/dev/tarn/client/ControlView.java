@@ -133,12 +133,17 @@ final class ControlView {
         return first;
     }
 
-    /** Our region's servers, then the others', then the controllers. */
+    /**
+     * A few servers of each region, ours first, then the controllers, and then the other servers. So a silent region
+     * costs the same time whatever its size.
+     */
     private List<String> sources() {
         List<String> regions = regionsFromOurs();
+        List<List<String>> servers = regions.stream().map(this::servers).toList();
         Set<String> sources = new LinkedHashSet<>();
-        regions.forEach(name -> sources.addAll(servers(name)));
+        servers.forEach(inRegion -> inRegion.stream().limit(SYNC_SOURCES).forEach(sources::add));
         regions.forEach(name -> cluster.nodes(Role.CONTROLLER, name).forEach(node -> sources.add(node.address())));
+        servers.forEach(sources::addAll);
         return List.copyOf(sources);
     }
 

@@ -16,14 +16,16 @@ final class Cover {
 
     private final int expectedKeys;
     private final long nowMs;
+    private final long deadlineMs;
     private final List<RegionPace> unreached;
     private final int salt;
 
     /** The salt breaks ties, so that idle replicas take turns. */
-    Cover(int keys, int servers, long nowMs, List<RegionPace> unreached, int salt) {
+    Cover(int keys, int servers, long nowMs, long deadlineMs, List<RegionPace> unreached, int salt) {
         table = new Part[4 * Integer.highestOneBit(Math.max(1, Math.min(keys, servers)))];
         expectedKeys = Math.min(keys, 1 + 8 * keys / Math.max(1, servers));
         this.nowMs = nowMs;
+        this.deadlineMs = deadlineMs;
         this.unreached = unreached;
         this.salt = salt;
     }
@@ -57,8 +59,17 @@ final class Cover {
 
     private int penalty(Replica replica) {
         Peer peer = replica.peer();
-        boolean unreachedRegion = replica.remote() && unreached.contains(peer.pace);
+        boolean unreachedRegion = replica.remote() && (unreached.contains(peer.pace) || isTooFar(peer));
         return replica.penalty() + peer.penalty(nowMs) + (unreachedRegion ? Penalty.UNREACHED_REGION : Penalty.NONE);
+    }
+
+    private boolean isTooFar(Peer peer) {
+        boolean tooFar = 2 * peer.pace.quickestMs() > deadlineMs - nowMs;
+        if (tooFar && !peer.pace.isMeasured()) {
+            // Its probes will tell how far it really is.
+            peer.suspect(Penalty.SLOW, nowMs);
+        }
+        return tooFar;
     }
 
     /** Positive for a server that is already in the cover, and negative for one that isn't. */

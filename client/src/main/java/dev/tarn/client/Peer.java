@@ -103,6 +103,7 @@ final class Peer {
             putOffProbe(nowMs);
         } else {
             suspicion = Penalty.NONE;
+            pace.recordRoundTrip(nowMs - sentMs);
             relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
         }
     }

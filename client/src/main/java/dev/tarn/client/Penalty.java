@@ -13,7 +13,7 @@ final class Penalty {
     static final int REMOTE = 8;
     /** The control state calls it or its region drained, unhealthy or behind. */
     static final int AVOIDED = 16;
-    /** Its region, another than ours, has already kept this request waiting. */
+    /** Its region, another than ours, has already kept this request waiting, or is too far for its deadline. */
     static final int UNREACHED_REGION = 32;
     /** A call failed, it has long been silent, or the control state calls it down. */
     static final int DOWN = 64;

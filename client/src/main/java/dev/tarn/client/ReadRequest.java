@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch-get.
  *
+ * @param keys no two are equal
  * @param cached set if these keys are only what a cache lacked of the caller's
  */
 record ReadRequest(
         String dataset,
         Function<Dataset, List<byte[]>> keys,
+        Repeats repeats,
         @Nullable View view,
         @Nullable Session session,
         @Nullable ReadCache cache,

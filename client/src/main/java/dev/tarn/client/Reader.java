@@ -60,8 +60,17 @@ final class Reader {
             return CompletableFuture.failedFuture(
                     new TarnException(ErrorCode.INVALID, "The cache is another client's"));
         }
+        Repeats repeats = new Repeats();
         ReadRequest request = new ReadRequest(
-                name, keys, view, options.session(), cache, null, deadlineMs, new CompletableFuture<>());
+                name,
+                keys.andThen(repeats::distinct),
+                repeats,
+                view,
+                options.session(),
+                cache,
+                null,
+                deadlineMs,
+                new CompletableFuture<>());
         start(request, false);
         return request.result();
     }
@@ -209,7 +218,7 @@ final class Reader {
     private void complete(ReadRequest request, Dataset dataset, Answers answers, Coding coding) {
         List<byte @Nullable []> values;
         try {
-            values = answers.decoded(coding);
+            values = request.repeats().expand(answers.decoded(coding));
             Session session = request.session();
             CachedRead cached = request.cached();
             if (session != null) {

@@ -22,14 +22,23 @@ final class RegionPace {
         if (latencyMs != latestMs) {
             latestMs = latencyMs;
         }
-        if (latencyMs < quickestMs) {
-            quickestMs = latencyMs;
-        }
+        recordRoundTrip(latencyMs);
         double before = usualMs;
         double after = Math.max(FLOOR_MS, before * (1 + STEP * (latencyMs > before ? QUANTILE : QUANTILE - 1)));
         if (after != before) {
             usualMs = after;
         }
+    }
+
+    /** For an answer that took no work, and so says nothing about the usual time. */
+    void recordRoundTrip(long latencyMs) {
+        if (latencyMs < quickestMs) {
+            quickestMs = latencyMs;
+        }
+    }
+
+    boolean isMeasured() {
+        return quickestMs != Long.MAX_VALUE;
     }
 
     /** The bare round trip, as far as it is known. */

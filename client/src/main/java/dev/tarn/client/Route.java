@@ -22,7 +22,7 @@ final class Route {
     final int servers;
     /** For older versions: the last time at which each is known to have been current. */
     final Map<Long, Long> currentAsOfMs;
-    /** Replies can show a version before the control state does. */
+    /** Replies from our own region can show a version before the control state does. */
     final AtomicLong newestVersion;
 
     Route(Dataset dataset, Replica[][] replicas, int servers, Map<Long, Long> currentAsOfMs) {
@@ -33,8 +33,14 @@ final class Route {
         newestVersion = new AtomicLong(States.currentVersion(dataset).getNumber());
     }
 
-    /** The highest kept version below this one, or -1. */
-    long versionBefore(long version) {
+    /**
+     * The version to read where replicas lack this one, or -1. There is none for a rollback, whose predecessor is the
+     * push that it rejected, nor for a version that the route doesn't list yet, which may be a rollback.
+     */
+    long fallbackFrom(long version) {
+        if (States.version(dataset, version).filter(kept -> !kept.getRollback()).isEmpty()) {
+            return -1;
+        }
         return dataset.getVersionsList().stream()
                 .mapToLong(Version::getNumber)
                 .filter(number -> number < version)

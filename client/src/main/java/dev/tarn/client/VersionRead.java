@@ -89,8 +89,8 @@ final class VersionRead {
     }
 
     /** Gives the unsent keys to replicas that they haven't tried. The grace is added to the time that each may take. */
-    List<Part> plan(Route route, long nowMs, long graceMs, List<RegionPace> unreached, int salt) {
-        Cover cover = new Cover(unsent.cardinality(), route.servers, nowMs, unreached, salt);
+    List<Part> plan(Route route, long nowMs, long deadlineMs, long graceMs, List<RegionPace> unreached, int salt) {
+        Cover cover = new Cover(unsent.cardinality(), route.servers, nowMs, deadlineMs, unreached, salt);
         int waitMs = unsent.intersects(behind) || unsent.intersects(noVersion) ? CATCH_UP_WAIT_MS : 0;
         for (int key = unsent.nextSetBit(0); key >= 0; key = unsent.nextSetBit(key + 1)) {
             if (answered[key]) {

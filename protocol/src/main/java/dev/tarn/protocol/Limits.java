@@ -14,6 +14,9 @@ public final class Limits {
     /** The most items that an append may keep in a list. */
     public static final int KEEP_LAST = 100_000;
 
+    /** The records that one server goes through for one batch-get's projections or scores. */
+    public static final int EXAMINED_BYTES = 1 << 30;
+
     public static final int PARTITIONS = 16_384;
     /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */
     public static final int REPLICAS = 21;

@@ -57,7 +57,7 @@ class GroupedReadTest {
         byte[][] encoded = Arrays.stream(keys)
                 .mapToObj(key -> KEYS.get(key).getBytes(UTF_8))
                 .toArray(byte[][]::new);
-        return new GetRequest(dataset, version, encoded, positions, 500, null, asStored);
+        return new GetRequest(dataset, version, encoded, positions, 500, null, asStored, GetRequest.NO_TIMEOUT, 0);
     }
 
     private static List<String> texts(GetReply reply) {

@@ -150,7 +150,8 @@ final class TestServer implements Transport {
 
     CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs, @Nullable View view) {
         byte[][] keys = {key.getBytes(UTF_8)};
-        GetRequest get = new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view, true);
+        GetRequest get = new GetRequest(
+                Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view, true, GetRequest.NO_TIMEOUT, 0);
         // As a client does.
         return serve(get)
                 .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT

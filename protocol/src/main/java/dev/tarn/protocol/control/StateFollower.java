@@ -43,6 +43,9 @@ public final class StateFollower implements AutoCloseable {
     private static final long BUSY_RETRY_MS = 500;
     private static final long REFRESH_MS = 150;
     private static final long PROBE_MS = 5_000;
+    private static final long STAGGER_MS = 150;
+    /** Few enough that a crowd that starts together can't swamp the sources. */
+    private static final int RACED_SOURCES = 8;
     /** While its sources are stale, it keeps asking this many of the first, where freshness is likeliest to return. */
     private static final int PROBED_WHILE_STALE = 4;
 
@@ -58,6 +61,8 @@ public final class StateFollower implements AutoCloseable {
     private long lastProbeMs;
     private long nextRefreshMs = Long.MIN_VALUE;
     private int probes;
+    /** Only the latest poll leads to the next. */
+    private int polls;
 
     /**
      * Follows from {@link #start} on.
@@ -79,6 +84,7 @@ public final class StateFollower implements AutoCloseable {
 
     public void start() {
         loop.execute(this::poll);
+        loop.schedule(STAGGER_MS, () -> raceForFirstState(1));
     }
 
     /** Its next_offset is 0 until a source has answered. */
@@ -141,7 +147,11 @@ public final class StateFollower implements AutoCloseable {
             loop.schedule(RETRY_MS, this::poll);
             return;
         }
+        int number = ++polls;
         sync(asked, WAIT_MS).whenComplete((fresh, failure) -> {
+            if (number != polls) {
+                return;
+            }
             if (failure != null) {
                 failed(asked, TarnException.from(failure));
             } else {
@@ -150,14 +160,31 @@ public final class StateFollower implements AutoCloseable {
         });
     }
 
+    /** Until there is any state, asks one more source at short intervals, and follows the first that answers. */
+    private void raceForFirstState(int rank) {
+        List<String> all = sources.get();
+        boolean silent = lastFailure == null || lastFailure.code() == ErrorCode.UNAVAILABLE;
+        if (closed || state().getNextOffset() > 0 || !silent || rank >= Math.min(all.size(), RACED_SOURCES)) {
+            return;
+        }
+        int number = polls;
+        sync(all.get(rank), 0).thenAccept(fresh -> {
+            if (fresh && number == polls) {
+                source = all.get(rank);
+                poll();
+            }
+        });
+        loop.schedule(STAGGER_MS, () -> raceForFirstState(rank + 1));
+    }
+
     private void answered(String asked, boolean fresh) {
         lastFailure = null;
         failuresInARow = 0;
         timeoutMs = TIMEOUT_MS;
         if (!fresh) {
             moveOn(asked);
-            probePreferred(asked, PROBED_WHILE_STALE);
-        } else if (loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
+        }
+        if (!fresh || loop.nowMs() - freshness().asOfMs() > ROUNDABOUT_MS) {
             probePreferred(asked, PROBED_WHILE_STALE);
         } else if (loop.nowMs() - lastProbeMs >= PROBE_MS) {
             probePreferred(asked, Integer.MAX_VALUE);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param view what to return in place of whole values
  * @param asStored whether entries may come as they are stored, unchecked. Reading the reply then checks them, and fails
  *     with CORRUPT if one is not right; ask again {@link #checkedByServer}, which lets the server find and repair it
+ * @param timeoutMs after this long nobody waits for the reply
+ * @param schemas how many of the dataset's schemas the server must know, for the view to mean what the caller meant
  */
 public record GetRequest(
         long datasetId,
@@ -18,15 +20,19 @@ public record GetRequest(
         long[] minPositions,
         int waitMs,
         @Nullable View view,
-        boolean asStored) {
+        boolean asStored,
+        int timeoutMs,
+        int schemas) {
+
+    public static final int NO_TIMEOUT = Integer.MAX_VALUE;
 
     /** A request whose entries the server checks. */
     public GetRequest(
             long datasetId, long version, byte[][] keys, long[] minPositions, int waitMs, @Nullable View view) {
-        this(datasetId, version, keys, minPositions, waitMs, view, false);
+        this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0);
     }
 
     public GetRequest checkedByServer() {
-        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view);
+        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas);
     }
 }

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key*
+ * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* [timeoutMs:4 schemas:4]
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
  * </pre>
  *
- * An instance reads requests one after another, without allocating for their keys.
+ * Release 0.1.0 neither sends nor reads anything after the keys.
+ *
+ * <p>An instance reads requests one after another, without allocating for their keys.
  */
 public final class RequestCodec {
     private static final int HEADER_BYTES = 29;
@@ -37,6 +39,8 @@ public final class RequestCodec {
     private int waitMs;
     private boolean asStored;
     private int count;
+    private int timeoutMs;
+    private int schemas;
     private @Nullable View view;
 
     public static void write(GetRequest request, ByteBuf out) {
@@ -56,6 +60,7 @@ public final class RequestCodec {
             }
             out.writeBytes(keys[i]);
         }
+        out.writeInt(request.timeoutMs()).writeInt(request.schemas());
     }
 
     /** Without reading the rest. A request that is too short to say gives 0, which is no dataset's id. */
@@ -79,6 +84,8 @@ public final class RequestCodec {
         try {
             readHeader(in);
             readKeys();
+            timeoutMs = body.hasRemaining() ? body.getInt() : GetRequest.NO_TIMEOUT;
+            schemas = body.hasRemaining() ? body.getInt() : 0;
         } catch (TarnException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -130,6 +137,14 @@ public final class RequestCodec {
 
     public int waitMs() {
         return waitMs;
+    }
+
+    public int timeoutMs() {
+        return timeoutMs;
+    }
+
+    public int schemas() {
+        return schemas;
     }
 
     public boolean asStored() {

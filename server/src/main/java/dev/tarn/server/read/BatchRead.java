@@ -73,6 +73,9 @@ final class BatchRead {
         if (found == null) {
             throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset");
         }
+        if (found.dataset().getSchemasCount() < request.schemas()) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "This server doesn't know the dataset's newest schema yet");
+        }
         dataset = found;
     }
 
@@ -155,6 +158,9 @@ final class BatchRead {
         View wanted = request.view();
         ViewRead view = wanted == null ? null : group.prepareView(source(), wanted);
         int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(first, end), Limits.REQUEST_BYTES) : 0;
+        if (valueBytes > group.lane.maxBytes) {
+            throw new Postponed(Lane.LARGE);
+        }
         ByteBuf out = exchange()
                 .allocate(ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes);
         try {
@@ -182,7 +188,7 @@ final class BatchRead {
     }
 
     private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
-        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes);
+        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane);
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
             if (slot < 0) {
@@ -226,6 +232,10 @@ final class BatchRead {
 
     int waitMs() {
         return request.waitMs();
+    }
+
+    int timeoutMs() {
+        return request.timeoutMs();
     }
 
     boolean hasView() {

@@ -20,10 +20,14 @@ final class CheckedAnswers {
     private final DatasetCodec codec;
     private final @Nullable ViewRead view;
     private final ByteBuf out;
+    private final Lane lane;
     private long valueBytes;
+    private long examinedBytes;
 
     /** @param storedBytes what the reply holds already */
-    CheckedAnswers(LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes) {
+    CheckedAnswers(
+            LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes, Lane lane) {
+        this.lane = lane;
         this.lookups = lookups;
         this.codec = codec;
         this.view = view;
@@ -35,6 +39,7 @@ final class CheckedAnswers {
     void write(int lookup, Held held) {
         byte[] viewed = view == null ? null : view.ofExcerpt(lookup);
         if (view != null && viewed != null) {
+            examine(view.excerptBytes());
             writeFound(view.excerptPosition(), viewed, 0, viewed.length);
             return;
         }
@@ -73,7 +78,7 @@ final class CheckedAnswers {
         if (composed.needsBase(cut)) {
             LookupBatch base = lookups.inBaseAlone(lookup, held.version().base());
             if (base.care() == Care.WARY && !base.isResident(0)) {
-                throw new NeedsDisk();
+                throw new Postponed(Lane.WAITING);
             }
             Result result = base.read(0);
             if (result != Result.FOUND && result != Result.ABSENT) {
@@ -92,11 +97,22 @@ final class CheckedAnswers {
     }
 
     private void writeValue(long position, byte[] bytes, int start, int length) {
+        examine(length);
         if (view == null) {
             writeFound(position, bytes, start, length);
         } else {
             byte[] viewed = view.of(ByteBuffer.wrap(bytes, start, length));
             writeFound(position, viewed, 0, viewed.length);
+        }
+    }
+
+    /** A small answer can take much work, so the size of the reply is no bound on it. */
+    private void examine(int bytes) {
+        examinedBytes += bytes;
+        Limits.check(
+                "The size in bytes of the records that a batch-get examines", examinedBytes, Limits.EXAMINED_BYTES);
+        if (examinedBytes > lane.maxBytes) {
+            throw new Postponed(Lane.LARGE);
         }
     }
 

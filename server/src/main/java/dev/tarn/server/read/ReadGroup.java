@@ -28,6 +28,8 @@ final class ReadGroup {
     /** When the first member came. */
     long startNanos;
 
+    Lane lane = Lane.NETWORK;
+
     private final Catalog catalog;
     private final MathChoice math;
     private final ExcerptReader excerpts;
@@ -42,8 +44,8 @@ final class ReadGroup {
         excerpts = new ExcerptReader(lookups, excerptTable);
     }
 
-    /** Any other must be its group's only member. */
-    static boolean takesCompany(ByteBuf request) {
+    /** Large requests and projections are looked up alone. */
+    static boolean isBatchable(ByteBuf request) {
         return request.readableBytes() <= SMALL_REQUEST_BYTES && !RequestCodec.hasView(request);
     }
 

@@ -13,23 +13,19 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
  * Answers batch-gets. Nearly all are answered on the network thread that received them. One that must wait, for a
- * replica to reach its session or for the disk, is set aside so that it holds up no other.
+ * replica to reach its session or for the disk, or that is large, is set aside so that it holds up no other.
  */
 public final class ReadService implements GetService {
     private static final int MAX_WAIT_MS = 1000;
-    private static final int DISK_THREADS = 16;
     /** Each request set aside is charged its size and this much more. */
     private static final int ASIDE_OVERHEAD_BYTES = 2048;
 
-    private static final long MAX_ASIDE_BYTES = 8 << 20;
-
     private final Loop loop;
-    private final Executor mayBlock;
+    private final AsideReads asideReads;
     private final ReadMeters meters;
     private final Quotas quotas = new Quotas();
     private final Residency residency = new Residency();
@@ -37,20 +33,19 @@ public final class ReadService implements GetService {
     private final WaitingReads waiting;
     private final FastThreadLocal<ReadGroup> groups;
     private final FastThreadLocal<ReadGroup> asideGroups;
-    private final AtomicLong asideBytes = new AtomicLong();
 
     public ReadService(Catalog catalog, Loop loop, MeterRegistry registry) {
         this(
                 catalog,
                 loop,
-                Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("tarn-cold-read", true)),
+                Executors.newFixedThreadPool(AsideReads.THREADS, new DefaultThreadFactory("tarn-cold-read", true)),
                 registry);
     }
 
     /** @param mayBlock runs the reads that were set aside */
     public ReadService(Catalog catalog, Loop loop, Executor mayBlock, MeterRegistry registry) {
         this.loop = loop;
-        this.mayBlock = mayBlock;
+        asideReads = new AsideReads(mayBlock);
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
@@ -75,7 +70,7 @@ public final class ReadService implements GetService {
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
         ReadGroup group = groups.get();
-        boolean alone = !ReadGroup.takesCompany(request);
+        boolean alone = !ReadGroup.isBatchable(request);
         if (alone) {
             flush();
         }
@@ -127,9 +122,11 @@ public final class ReadService implements GetService {
             if (read.isAhead() && read.waitMs() > 0) {
                 Aside aside = new Aside(read);
                 waiting.add(
-                        read.awaited(), Math.min(read.waitMs(), MAX_WAIT_MS), () -> aside.answer(meters.nanoTime()));
+                        read.awaited(),
+                        Math.min(read.waitMs(), MAX_WAIT_MS),
+                        () -> aside.answer(Lane.WAITING, meters.nanoTime()));
             } else if (read.needsDisk(residency, nowMs)) {
-                leaveToDisk(read, startNanos);
+                postpone(read, Lane.WAITING, startNanos);
             } else {
                 return false;
             }
@@ -139,11 +136,13 @@ public final class ReadService implements GetService {
         return true;
     }
 
-    private void leaveToDisk(BatchRead read, long startNanos) {
-        residency.missed();
-        meters.cold.increment();
+    private void postpone(BatchRead read, Lane lane, long startNanos) {
+        if (lane == Lane.WAITING) {
+            residency.missed();
+            meters.cold.increment();
+        }
         try {
-            new Aside(read).answer(startNanos);
+            new Aside(read).answer(lane, startNanos);
         } catch (TarnException e) {
             read.exchange().fail(e);
         }
@@ -174,8 +173,8 @@ public final class ReadService implements GetService {
             quotas.charge(read.dataset(), read.keys(), read.replyBytes());
             read.exchange().reply(reply);
             return true;
-        } catch (NeedsDisk _) {
-            leaveToDisk(read, startNanos);
+        } catch (Postponed e) {
+            postpone(read, e.lane, startNanos);
             return false;
         } catch (RuntimeException e) {
             read.exchange().fail(TarnException.from(e));
@@ -192,23 +191,30 @@ public final class ReadService implements GetService {
     private final class Aside {
         private final ByteBuf request;
         private final Exchange exchange;
+        private final long datasetId;
+        private final long deadlineMs;
         private final long charge;
 
         Aside(BatchRead read) {
             request = read.withdraw();
             exchange = read.exchange();
+            datasetId = read.dataset().getId();
+            deadlineMs = loop.nowMs() + read.timeoutMs();
             charge = (long) request.readableBytes() + ASIDE_OVERHEAD_BYTES;
-            if (asideBytes.getAndAdd(charge) > MAX_ASIDE_BYTES) {
-                asideBytes.addAndGet(-charge);
-                throw shed("Too many reads are waiting");
+            if (!asideReads.reserve(datasetId, charge)) {
+                throw shed("Too many reads of the dataset are waiting");
             }
         }
 
-        void answer(long startNanos) {
-            mayBlock.execute(() -> {
+        void answer(Lane lane, long startNanos) {
+            asideReads.run(datasetId, lane, () -> {
                 ReadGroup group = asideGroups.get();
                 group.startNanos = startNanos;
+                group.lane = lane;
                 try {
+                    if (loop.nowMs() > deadlineMs) {
+                        throw shed("The read's time ran out while it waited");
+                    }
                     BatchRead read = group.add();
                     read.parse(request, exchange);
                     read.admit();
@@ -219,7 +225,7 @@ public final class ReadService implements GetService {
                     exchange.fail(TarnException.from(e));
                 } finally {
                     group.clear();
-                    asideBytes.addAndGet(-charge);
+                    asideReads.release(datasetId, charge);
                 }
             });
         }

@@ -191,7 +191,15 @@ public final class Rehearsal {
         int kind = random.nextInt(100);
         Arrays.fill(minPositions, kind == 0 ? Long.MAX_VALUE : kind % 2);
         return new GetRequest(
-                DATASET, VERSION + (kind == 1 ? 1 : kind == 2 ? -1 : 0), keys, minPositions, 0, null, true);
+                DATASET,
+                VERSION + (kind == 1 ? 1 : kind == 2 ? -1 : 0),
+                keys,
+                minPositions,
+                0,
+                null,
+                true,
+                GetRequest.NO_TIMEOUT,
+                0);
     }
 
     /** From 2 to 41 bytes, as each range of lengths is hashed by code of its own. */

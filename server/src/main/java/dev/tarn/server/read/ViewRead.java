@@ -1,34 +1,49 @@
 package dev.tarn.server.read;
 
-import dev.tarn.protocol.KeyHash;
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request's projection or scores. A large record that has been seen before is read only in part. */
 final class ViewRead {
     private final ViewFunction function;
     private final ExcerptReader excerpts;
+    private int excerptBytes;
 
     ViewRead(DatasetView dataset, View view, MathChoice math, ExcerptReader excerpts, int keys) {
         function = view instanceof View.Score
                 ? dataset.codec().view(view, math.get())
                 : dataset.codec().view(view);
         this.excerpts = excerpts;
-        String fields = switch (view) {
-            case View.Score score -> score.field();
-            case View.Fields named -> String.join(",", named.names());
+        List<String> fields = switch (view) {
+            case View.Score score -> List.of(score.field());
+            case View.Fields named -> named.names();
         };
-        excerpts.prepare(keys, dataset.dataset().getId() ^ KeyHash.of(fields.getBytes(StandardCharsets.UTF_8)));
+        // A name may hold any character, and a new schema may give it to another field.
+        HashStream64 subject = Hashing.xxh3_64().hashStream();
+        subject.putLong(dataset.dataset().getId()).putInt(dataset.dataset().getSchemasCount());
+        fields.forEach(subject::putString);
+        excerpts.prepare(keys, subject.getAsLong());
     }
 
     /** Null if the key has to be read whole. */
     byte @Nullable [] ofExcerpt(int key) {
-        return excerpts.read(key) ? function.applyToExcerpt(excerpts.excerpt()) : null;
+        if (!excerpts.read(key)) {
+            return null;
+        }
+        ByteBuffer excerpt = excerpts.excerpt();
+        excerptBytes = excerpt.remaining();
+        return function.applyToExcerpt(excerpt);
+    }
+
+    int excerptBytes() {
+        return excerptBytes;
     }
 
     /** The position that shows the last excerpt's value. */

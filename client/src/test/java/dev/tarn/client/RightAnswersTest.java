@@ -1,0 +1,135 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Ordinary situations in which a read could give a wrong answer, or fail needlessly. All times are simulated. */
+class RightAnswersTest {
+    private static final ReadOptions HASTY = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(100));
+
+    private final FakeCluster cluster = new FakeCluster();
+
+    private void set(String nodes, Consumer<FakeNode> change) {
+        cluster.nodes(nodes).forEach(change);
+    }
+
+    private ReadResult<byte[]> read(TarnClient client, ReadOptions options) {
+        return cluster.await(client.raw("d").getAllAsync(keys(50), options));
+    }
+
+    private static List<byte[]> encode(String... keys) {
+        return Stream.of(keys).map(key -> key.getBytes(UTF_8)).toList();
+    }
+
+    @Test
+    void aRepeatedKeyIsReadOnceAndHasOneValue() {
+        AtomicInteger lookups = new AtomicInteger();
+        set(
+                "",
+                node -> node.values = (key, version) -> {
+                    int lookup = lookups.incrementAndGet();
+                    return key.equals("gone") ? null : (key + " " + lookup).getBytes(UTF_8);
+                });
+        TarnClient client = cluster.connect();
+        ReadCache cache = client.newCache(1 << 20, Duration.ofSeconds(1));
+        for (ReadOptions options : List.of(ReadOptions.DEFAULT, ReadOptions.DEFAULT.withCache(cache))) {
+            lookups.set(0);
+            List<byte[]> values = cluster.await(
+                            client.raw("d").getAllAsync(encode("a", "b", "gone", "a", "gone", "b"), options))
+                    .values();
+            assertThat(lookups).hasValue(3);
+            assertThat(values.get(0))
+                    .startsWith((byte) 'a')
+                    .isEqualTo(values.get(3))
+                    .isNotSameAs(values.get(3));
+            assertThat(values.get(1)).startsWith((byte) 'b').isEqualTo(values.get(5));
+            assertThat(values.get(2)).isNull();
+            assertThat(values.get(4)).isNull();
+        }
+    }
+
+    @Test
+    void repeatsCountTowardTheSizeOfAReply() {
+        set("", node -> node.values = (key, version) -> new byte[1 << 20]);
+        List<byte[]> keys = Collections.nCopies(10_000, new byte[1]);
+        cluster.assertFails(cluster.connect().raw("d").getAllAsync(keys, ReadOptions.DEFAULT), ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void aNewClientReadsSoonThoughItsRegionIsSilent() {
+        set("east", node -> node.silent = true);
+        long startMs = cluster.loop.nowMs();
+        assertThat(read(cluster.connect(), ReadOptions.DEFAULT).values()).doesNotContainNull();
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(1200);
+    }
+
+    @Test
+    void aVersionThatOneSessionSawAbroadFailsNoOtherRead() {
+        TarnClient client = cluster.connect();
+        set("central", node -> node.knownVersion = 2);
+        set("west", node -> node.knownVersion = 2);
+        Session travelled = Session.fromToken(new SessionToken(1, 2, new long[0]).encode());
+        assertThat(read(client, ReadOptions.in(travelled)).version()).isEqualTo(2);
+        assertReadsLocally(client);
+
+        // The control state, too, can come from abroad.
+        cluster.activate(2);
+        cluster.loop.runFor(1000);
+        assertReadsLocally(client);
+        assertThat(read(client, ReadOptions.DEFAULT).version()).isEqualTo(2);
+    }
+
+    @Test
+    void aHastyReadLeavesAnUnhealthyRegionOnlyForOneThatItCanReachInTime() {
+        TarnClient client = cluster.connect();
+        cluster.change(state -> state.putRegions(
+                "east",
+                state.getRegionsOrThrow("east").toBuilder().setDrained(true).build()));
+        cluster.loop.runFor(1000);
+        assertReadsLocally(client);
+
+        cluster.loop.runFor(1000);
+        int local = cluster.gets("east");
+        read(client, HASTY.withTimeout(Duration.ofMillis(2 * FakeCluster.REMOTE_MS + 10)));
+        assertThat(cluster.gets("east")).isEqualTo(local);
+    }
+
+    private void assertReadsLocally(TarnClient client) {
+        for (int i = 0; i < 20; i++) {
+            long startMs = cluster.loop.nowMs();
+            assertThat(read(client, HASTY).version()).isEqualTo(1);
+            assertThat(cluster.loop.nowMs() - startMs).isLessThan(5);
+        }
+    }
+
+    @Test
+    void aRollbackNeverFallsBackToThePushThatItRejected() {
+        cluster.activate(2);
+        TarnClient client = cluster.connect();
+        set("", node -> {
+            node.knownVersion = 3;
+            node.newestHeldVersion = 2;
+        });
+        // Whether or not the client knows yet what version 3 is.
+        cluster.assertFails(client.raw("d").getAllAsync(keys(50), ReadOptions.DEFAULT), ErrorCode.UNAVAILABLE);
+        cluster.changeDataset(
+                "d",
+                dataset -> dataset.addVersions(Version.newBuilder().setNumber(3).setRollback(true)));
+        cluster.assertFails(client.raw("d").getAllAsync(keys(50), ReadOptions.DEFAULT), ErrorCode.UNAVAILABLE);
+        cluster.assertFails(client.raw("d").getAllAsync(keys(50), HASTY), ErrorCode.UNAVAILABLE);
+
+        cluster.loop.schedule(3000, () -> set("east", node -> node.newestHeldVersion = 3));
+        assertThat(read(client, ReadOptions.DEFAULT).version()).isEqualTo(3);
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tarn.server.read;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Shares memory and threads among the reads that have left the network thread, so that no dataset has them all. */
+final class AsideReads {
+    static final int THREADS = 16;
+
+    private static final long MAX_BYTES = 16 << 20;
+
+    private record Owner(long datasetId, Lane lane) {}
+
+    private static final class Backlog {
+        final Queue<Runnable> reads = new ArrayDeque<>();
+        int running;
+    }
+
+    private final Executor threads;
+    private final Map<Owner, Backlog> backlogs = new HashMap<>();
+    private final Map<Long, Long> bytesByDataset = new HashMap<>();
+    private long bytes;
+
+    AsideReads(Executor threads) {
+        this.threads = threads;
+    }
+
+    /** False if there is no room. A dataset may hold as much as it leaves free; its last read may pass that. */
+    synchronized boolean reserve(long datasetId, long size) {
+        if (bytesByDataset.getOrDefault(datasetId, 0L) >= MAX_BYTES - bytes) {
+            return false;
+        }
+        bytes += size;
+        bytesByDataset.merge(datasetId, size, Long::sum);
+        return true;
+    }
+
+    synchronized void release(long datasetId, long size) {
+        bytes -= size;
+        bytesByDataset.computeIfPresent(datasetId, (_, held) -> held == size ? null : held - size);
+    }
+
+    /** The read must not throw. */
+    void run(long datasetId, Lane lane, Runnable read) {
+        Owner owner = new Owner(datasetId, lane);
+        synchronized (this) {
+            Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
+            if (backlog.running == lane.threadsPerDataset) {
+                backlog.reads.add(read);
+                return;
+            }
+            backlog.running++;
+        }
+        start(owner, read);
+    }
+
+    /** Each read queues for a thread anew, behind those of other datasets. */
+    private void start(Owner owner, Runnable read) {
+        threads.execute(() -> {
+            try {
+                read.run();
+            } finally {
+                Runnable next = takeNext(owner);
+                if (next != null) {
+                    start(owner, next);
+                }
+            }
+        });
+    }
+
+    private synchronized @Nullable Runnable takeNext(Owner owner) {
+        Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
+        Runnable next = backlog.reads.poll();
+        if (next == null && --backlog.running == 0) {
+            backlogs.remove(owner);
+        }
+        return next;
+    }
+}

@@ -1,0 +1,13 @@
+package dev.tarn.server.read;
+
+/** Ends an answer that turns out to need more than its thread can give. The read starts over in a slower lane. */
+final class Postponed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final Lane lane;
+
+    Postponed(Lane lane) {
+        super(null, null, false, false);
+        this.lane = lane;
+    }
+}
