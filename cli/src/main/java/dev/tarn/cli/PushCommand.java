@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -57,16 +58,26 @@ final class PushCommand extends Subcommand {
     @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
     boolean hold;
 
-    @Option(names = "--confirm", description = "Accept an empty push, or a key count far from the current version's.")
+    @Option(
+            names = "--confirm",
+            description =
+                    "Accept an empty push, a key count far from the current version's, or a missing column or shard.")
     boolean confirm;
+
+    @Mixin
+    CsvFlags csv;
 
     @Override
     void run() throws IOException {
         AsOf time = checkUsage(this::asOf);
-        long expectedBytes = InputFiles.measure(paths);
-        try (TarnClient client = connect()) {
-            PushJob job = await(PushJob.begin(client, name, time, expectedBytes));
-            report(new FilePush(client.admin(), job, latestBy, compress, this::note).run(paths, sealOptions()));
+        InputFiles files = new InputFiles(paths, csv.options(this::note));
+        if (!confirm) {
+            files.requireAllShards();
+        }
+        try (files;
+                TarnClient client = connect()) {
+            PushJob job = await(PushJob.begin(client, name, time, files.listedBytes()));
+            report(new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions()));
         }
     }
 

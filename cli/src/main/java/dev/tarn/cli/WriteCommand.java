@@ -4,6 +4,7 @@ import dev.tarn.cli.load.FileWrite;
 import dev.tarn.client.TarnClient;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "write", description = "Stream the rows of a file as puts, in order.")
@@ -17,10 +18,13 @@ final class WriteCommand extends Subcommand {
             description = "A file or folder in any format that push takes, or - for standard input.")
     Path path;
 
+    @Mixin
+    CsvFlags csv;
+
     @Override
     void run() {
         try (TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, path);
+            long rows = FileWrite.run(client, name, path, csv.options(this::note));
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }

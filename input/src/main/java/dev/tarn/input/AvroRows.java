@@ -1,14 +1,18 @@
 package dev.tarn.input;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -19,16 +23,20 @@ import org.jspecify.annotations.Nullable;
 /** Reads an Avro container file a block at a time. */
 final class AvroRows implements ChunkReader<GenericRecord> {
     private final String name;
-    private final long fileBytes;
+    private final Path path;
     private final GenericDatumReader<GenericRecord> rows = new GenericDatumReader<>();
-    private final DataFileReader<GenericRecord> file;
+    private final Blocks file;
+    /** Ends the header and each block. */
+    private final byte[] marker;
+
     private final Origin origin;
     private long rowsRead;
 
     AvroRows(String name, Path path) throws IOException {
         this.name = name;
-        fileBytes = Files.size(path);
-        file = new DataFileReader<>(path.toFile(), rows);
+        this.path = path;
+        file = new Blocks(path, rows);
+        marker = markerBefore(file.previousSync());
         origin = Origin.of(Maps.toMap(file.getMetaKeys(), file::getMetaString));
     }
 
@@ -38,32 +46,72 @@ final class AvroRows implements ChunkReader<GenericRecord> {
             if (schema.getType() != Schema.Type.RECORD) {
                 throw new TarnException(ErrorCode.INVALID, "it holds " + schema + " values, not records");
             }
+            if (!reader.endsBlock(Files.size(path))) {
+                throw new TarnException(ErrorCode.INVALID, "the file is cut short");
+            }
             return schema;
         }
     }
 
     @Override
     public @Nullable Chunk<GenericRecord> next() throws IOException {
-        if (!file.hasNext()) {
-            // The library takes a block that is cut short for the end of the file.
-            if (file.previousSync() != fileBytes) {
-                throw Place.row(name, rowsRead + 1).refuse("the file is cut short");
-            }
+        if (!findRows()) {
             return null;
         }
         long count = file.getBlockCount();
         ByteBuffer block = file.nextBlock();
+        if (count < 0 || count > Math.max(1, block.remaining())) {
+            throw damaged("a block of " + block.remaining() + " bytes counts " + count + " rows");
+        }
         byte[] bytes = new byte[block.remaining()];
         block.get(bytes);
         long first = rowsRead + 1;
         rowsRead += count;
-        return action -> {
+        return new Chunk<>(bytes.length, action -> {
             BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
             for (long i = 0; i < count; i++) {
                 boolean last = i == count - 1;
                 action.accept(Place.row(name, first + i), () -> read(decoder, last));
             }
-        };
+        });
+    }
+
+    /**
+     * The library reports the end of the file at a block that counts no rows, and at one that is cut short. Asked
+     * again, it checks that such a block was empty, and goes on.
+     */
+    private boolean findRows() throws IOException {
+        try {
+            while (!file.hasNext()) {
+                long start = file.previousSync();
+                file.blockFinished();
+                if (file.previousSync() == start) {
+                    return false;
+                }
+                if (file.getBlockCount() != 0 || !endsBlock(file.previousSync())) {
+                    throw damaged("a block runs past the end of the file");
+                }
+            }
+            return true;
+        } catch (AvroRuntimeException e) {
+            throw damaged(Throwables.getRootCause(e).getMessage());
+        }
+    }
+
+    private boolean endsBlock(long position) throws IOException {
+        return Arrays.equals(markerBefore(position), marker);
+    }
+
+    private byte[] markerBefore(long position) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(DataFileConstants.SYNC_SIZE);
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.read(bytes, position - bytes.capacity());
+        }
+        return bytes.array();
+    }
+
+    private TarnException damaged(@Nullable String how) {
+        return Place.row(name, rowsRead + 1).refuse("the file is damaged: " + how);
     }
 
     private GenericRecord read(BinaryDecoder decoder, boolean lastOfBlock) {
@@ -90,5 +138,17 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private static final class Blocks extends DataFileReader<GenericRecord> {
+        Blocks(Path path, GenericDatumReader<GenericRecord> rows) throws IOException {
+            super(path.toFile(), rows);
+        }
+
+        /** Moves {@link #previousSync} to where the reader stands. */
+        @Override
+        public void blockFinished() throws IOException {
+            super.blockFinished();
+        }
     }
 }

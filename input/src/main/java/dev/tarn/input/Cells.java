@@ -25,6 +25,8 @@ final class Cells {
             Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+([eE][+-]?\\d{1,3})?|[eE][+-]\\d{1,3})");
 
     private static final int DOUBLE_DIGITS = 17;
+    /** Parsing takes quadratic time. */
+    private static final int MAX_NUMBER_CHARS = 1000;
 
     private Cells() {}
 
@@ -38,7 +40,8 @@ final class Cells {
         if (integer != null && integer.toString().equals(text)) {
             return LongNode.valueOf(integer);
         }
-        if (PLAIN_FRACTION.matcher(text).matches()
+        if (text.length() <= MAX_NUMBER_CHARS
+                && PLAIN_FRACTION.matcher(text).matches()
                 && new BigDecimal(text).stripTrailingZeros().precision() <= DOUBLE_DIGITS
                 && Double.isFinite(Double.parseDouble(text))) {
             return DoubleNode.valueOf(Double.parseDouble(text));

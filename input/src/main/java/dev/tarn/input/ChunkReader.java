@@ -26,7 +26,10 @@ interface ChunkReader<T> extends Closeable {
                 if (chunk == null) {
                     return null;
                 }
-                return action -> chunk.forEach((place, row) -> action.accept(place, () -> convert.apply(row.get())));
+                return new Chunk<>(
+                        chunk.bytes(),
+                        action -> chunk.rows()
+                                .forEach((place, row) -> action.accept(place, () -> convert.apply(row.get()))));
             }
 
             @Override

@@ -36,10 +36,14 @@ record Columns(List<String> keys, Map<String, Schema> types) {
         return new Columns(keys, all);
     }
 
+    boolean has(String name) {
+        return keys.contains(name) || types.containsKey(name);
+    }
+
     /** A file's column names, with the known spelling for those that differ from it only in letter case. */
     List<String> respell(List<String> names) {
         return names.stream()
-                .map(name -> keys.contains(name) || types.containsKey(name)
+                .map(name -> has(name)
                         ? name
                         : Stream.concat(keys.stream(), types.keySet().stream())
                                 .filter(known -> known.equalsIgnoreCase(name) && !names.contains(known))

@@ -1,165 +1,115 @@
 package dev.tarn.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import dev.tarn.input.CsvLines.Line;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.records.AvroTypes;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV or TSV with a header, as objects of text. An empty cell is null, unless it is in quotes. */
+/** Reads CSV or TSV with a header, as objects of text. */
 final class CsvRows implements ChunkReader<ObjectNode> {
-    private static final int MAX_HEADER_CHARS = 1 << 20;
     private static final int CELL_OVERHEAD_BYTES = 32;
-    private static final String EXCEL_HINT = "sep=";
 
-    private final String name;
     private final TextStream in;
-    private final CSVParser parser;
-    private final Iterator<CSVRecord> records;
-    private final List<String> header;
-    private long linesBeforeParser;
+    private final CsvLines lines;
+    private final @Nullable CsvHeader header;
+    private final boolean doubtsQuotes;
+    private final NullMarkers nulls;
+    private final Warnings warnings;
+    /** Thrown after the rows before it. */
+    private @Nullable TarnException failure;
 
-    private record Line(Place place, @Nullable String[] cells) {}
-
-    CsvRows(String name, TextStream in, Columns columns) throws IOException {
-        this.name = name;
+    CsvRows(String name, TextStream in, Columns columns, InputOptions options) throws IOException {
         this.in = in;
-        BufferedReader text = new BufferedReader(new InputStreamReader(in.text(), UTF_8.newDecoder()));
-        parser = format(text).parse(text);
-        records = parser.iterator();
-        Line first = nextLine();
-        header = first == null ? List.of() : header(first, columns);
+        warnings = options.warnings();
+        doubtsQuotes = options.quotes() == null;
+        nulls = new NullMarkers(options.nulls(), warnings);
+        lines = new CsvLines(name, in, options.quotes());
+        Line first = lines.next();
+        header = first == null ? null : new CsvHeader(first, columns);
     }
 
-    /** The delimiter is the one that the header has most of. */
-    private CSVFormat format(BufferedReader text) throws IOException {
-        String line;
-        try {
-            do {
-                text.mark(MAX_HEADER_CHARS);
-                line = text.readLine();
-                linesBeforeParser++;
-            } while (line != null && (line.isBlank() || line.startsWith(EXCEL_HINT)));
-        } catch (CharacterCodingException e) {
-            throw notText();
-        }
-        text.reset();
-        linesBeforeParser--;
-        String unquoted = Strings.nullToEmpty(line).replaceAll("\"[^\"]*+\"", "");
-        char delimiter = Stream.of(',', '\t', ';', '|')
-                .max(Comparator.comparingInt(
-                        candidate -> CharMatcher.is(candidate).countIn(unquoted)))
-                .orElseThrow();
-        return CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(delimiter)
-                // The parser tells an empty cell from "" only in this mode.
-                .setQuoteMode(QuoteMode.ALL_NON_NULL)
-                .setIgnoreSurroundingSpaces(unquoted.contains(delimiter + " "))
-                .get();
-    }
-
-    private static List<String> header(Line line, Columns columns) {
-        List<String> names = columns.respell(Arrays.stream(line.cells)
-                .map(cell -> Strings.nullToEmpty(cell).strip())
-                .toList());
-        for (String key : columns.keys()) {
-            if (!names.contains(key)) {
-                throw line.place.refuse("the header must come first and name the key column '" + key
-                        + "', but this line has " + Ascii.truncate(names.toString(), 200, "..."));
-            }
-        }
-        try {
-            AvroTypes.checkDistinct(
-                    names.stream().filter(column -> !column.isEmpty()).toList());
-        } catch (TarnException e) {
-            throw line.place.blame(e);
-        }
-        return names;
+    /** Empty if the file has no header, and so no rows. */
+    List<String> columns() {
+        return header == null ? List.of() : header.named();
     }
 
     @Override
-    public @Nullable Chunk<ObjectNode> next() {
-        List<Line> lines = new ArrayList<>();
-        long bytes = 0;
-        for (Line line = nextLine(); line != null; line = bytes < CHUNK_BYTES ? nextLine() : null) {
-            lines.add(line);
-            for (String cell : line.cells) {
-                bytes += Strings.nullToEmpty(cell).length() + CELL_OVERHEAD_BYTES;
-            }
-        }
-        if (lines.isEmpty()) {
+    public @Nullable Chunk<ObjectNode> next() throws IOException {
+        CsvHeader names = header;
+        if (names == null) {
             return null;
         }
-        return action -> lines.forEach(line -> action.accept(line.place, () -> row(line.cells)));
-    }
-
-    /** Skips rows without content. */
-    private @Nullable Line nextLine() {
-        while (true) {
-            Place place = Place.line(name, linesBeforeParser + parser.getCurrentLineNumber() + 1);
-            try {
-                if (!records.hasNext()) {
-                    return null;
+        List<Line> rows = new ArrayList<>();
+        long bytes = 0;
+        try {
+            while (failure == null && bytes < CHUNK_BYTES) {
+                Line line = nextRow(names);
+                if (line == null) {
+                    break;
                 }
-            } catch (UncheckedIOException e) {
-                throw e.getCause() instanceof CharacterCodingException
-                        ? notText()
-                        : place.refuse(String.valueOf(e.getMessage()).replaceFirst("^.*Exception: ", ""));
+                rows.add(line);
+                for (String cell : line.cells()) {
+                    bytes += Strings.nullToEmpty(cell).length() + CELL_OVERHEAD_BYTES;
+                }
+                // A slow pipe's rows aren't held back.
+                if (in.isPipe() && !lines.ready()) {
+                    break;
+                }
             }
-            String[] cells = records.next().values();
-            if (!Arrays.stream(cells).allMatch(CsvRows::isBlank)) {
-                return new Line(place, cells);
-            }
+        } catch (TarnException e) {
+            failure = e;
         }
+        if (rows.isEmpty() && failure != null) {
+            throw failure;
+        }
+        return rows.isEmpty()
+                ? null
+                : new Chunk<>(
+                        bytes, action -> rows.forEach(line -> action.accept(line.place(), () -> row(names, line))));
     }
 
-    private ObjectNode row(@Nullable String[] cells) {
+    private @Nullable Line nextRow(CsvHeader header) {
+        Line line = lines.next();
+        while (line != null && header.isRepeatedIn(line, warnings)) {
+            line = lines.next();
+        }
+        if (line != null && line.spansLines() && doubtsQuotes && header.swallowsRows(line, lines.delimiter())) {
+            throw line.place()
+                    .refuse("a quote that opens here takes in the next lines, which look like rows of their own. "
+                            + CsvLines.QUOTES_ADVICE + "; if the cell does span those lines, --quotes standard");
+        }
+        return line;
+    }
+
+    private ObjectNode row(CsvHeader header, Line line) {
+        List<String> names = header.names();
+        @Nullable String[] cells = line.cells();
         ObjectNode row = JsonNodeFactory.instance.objectNode();
-        for (int i = 0; i < Math.max(cells.length, header.size()); i++) {
-            boolean named = i < header.size() && !header.get(i).isEmpty();
-            boolean filled = i < cells.length && !isBlank(cells[i]);
-            if (named && i < cells.length) {
-                row.put(header.get(i), cells[i]);
-            } else if (named || filled) {
-                throw new TarnException(
-                        ErrorCode.INVALID,
-                        cells.length == header.size()
-                                ? "column " + (i + 1) + " has a value, but no name in the header"
-                                : "the row has " + cells.length + " cells, but the header has " + header.size());
+        for (int i = 0; i < Math.max(cells.length, names.size()); i++) {
+            String name = i < names.size() ? names.get(i) : "";
+            String cell = i < cells.length ? cells[i] : null;
+            if (!name.isEmpty() && i < cells.length) {
+                row.put(name, nulls.read(name, cell, line.place()));
+            } else if (!name.isEmpty() || (cell != null && !cell.isBlank() && (i > 0 || !CsvHeader.isInteger(cell)))) {
+                throw new TarnException(ErrorCode.INVALID, misfit(names.size(), line, i));
             }
         }
         return row;
     }
 
-    private static boolean isBlank(@Nullable String cell) {
-        return cell == null || cell.isBlank();
-    }
-
-    private TarnException notText() {
-        return new TarnException(
-                ErrorCode.INVALID, name + " is not Parquet, Avro or UTF-8 text. If it is text, save it as UTF-8");
+    private static String misfit(int columns, Line line, int position) {
+        if (line.cells().length != columns) {
+            return "the row has " + line.cells().length + " cells, but the header has " + columns
+                    + (line.spansLines() ? ". It has a quote that spans lines. " + CsvLines.QUOTES_ADVICE : "");
+        }
+        return "column " + (position + 1) + " has a value, but no name in the header"
+                + (position == 0 ? ". If it is pandas's index, name it, or write the file with index=False" : "");
     }
 
     @Override
@@ -169,6 +119,6 @@ final class CsvRows implements ChunkReader<ObjectNode> {
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        lines.close();
     }
 }

@@ -8,10 +8,14 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,52 +27,127 @@ final class Folders {
     private static final Pattern ICEBERG_METADATA =
             Pattern.compile("(v\\d+|\\d+-[-\\p{XDigit}]+)(\\.gz)?\\.metadata\\.json");
 
-    /** A data file, and the columns that the {@code name=value} folders above it give. */
-    record Found(Path path, Map<String, @Nullable String> columns) {}
+    /** The names that Hadoop, browsers, gsutil, rclone, WinSCP and Flink give a file until it is whole. */
+    private static final Pattern UNFINISHED = Pattern.compile(
+            ".*\\.(_COPYING_|crdownload|gstmp|partial|filepart|aria2|in-?progress(\\..*)?)|\\.(azDownload-|distcp\\.tmp).*");
+    /** The same from rsync, the AWS command and others. Outside a folder, these are ordinary temporary files. */
+    private static final Pattern TEMPORARY = Pattern.compile("[^._].*\\.(tmp|part|download)"
+            + "|\\..*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.\\p{Alnum}{6}"
+            + "|.*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.(?!\\d{8})\\p{XDigit}{8}");
+    /** No such file is empty once it is whole. */
+    private static final Pattern WITH_HEADER = Pattern.compile(".*\\.(parquet|avro)");
 
-    private Folders() {}
+    /**
+     * A data file as it was when it was found.
+     *
+     * @param columns what the {@code name=value} folders above it give
+     * @param inFolder false if it was named by itself
+     */
+    record Found(Path path, Map<String, @Nullable String> columns, boolean inFolder, long bytes, FileTime modified) {
+        static Found of(Path path, Map<String, @Nullable String> columns, boolean inFolder) throws IOException {
+            return new Found(path, columns, inFolder, Files.size(path), Files.getLastModifiedTime(path));
+        }
+    }
 
-    /** In the order of their paths. */
-    static List<Found> list(Path root) throws IOException {
-        List<Found> found = new ArrayList<>();
+    private final List<Found> found = new ArrayList<>();
+    private final Set<Path> visited = new HashSet<>();
+    private final Map<Path, JobMarkers> markersOfNamedFiles = new HashMap<>();
+
+    /** A file, or those of a folder in the order of their paths. Refuses what is still being written or copied. */
+    List<Found> list(Path root) throws IOException {
+        found.clear();
+        visited.clear();
         if (Files.isDirectory(root)) {
             for (Path above = root.toRealPath().getParent(); above != null; above = above.getParent()) {
                 refuseTable(above);
             }
+            collect(root, Map.of());
+        } else {
+            refuseUncommitted(root);
+            addFile(root, Map.of(), false);
         }
-        collect(root, Map.of(), found);
-        return found;
+        return List.copyOf(found);
     }
 
-    private static void collect(Path path, Map<String, @Nullable String> columns, List<Found> found)
-            throws IOException {
-        if (!Files.isDirectory(path)) {
-            found.add(new Found(path, columns));
-            return;
+    private void collect(Path folder, Map<String, @Nullable String> columns) throws IOException {
+        if (!visited.add(folder.toRealPath())) {
+            throw new TarnException(ErrorCode.INVALID, folder + " is a link to a folder that is read already");
         }
-        if (Files.isDirectory(path.resolve("_temporary")) && !Files.exists(path.resolve("_SUCCESS"))) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    path + " has _temporary and no _SUCCESS: the job that writes it has not finished");
-        }
-        refuseTable(path);
-        List<Path> children;
-        try (Stream<Path> listing = Files.list(path)) {
-            children = listing.sorted().toList();
-        }
-        for (Path child : children) {
-            String name = child.getFileName().toString();
-            int equals = Files.isDirectory(child) ? name.indexOf('=') : -1;
+        refuseTable(folder);
+        List<String> names = names(folder);
+        JobMarkers markers = new JobMarkers(folder, names);
+        for (String name : names) {
+            Path child = folder.resolve(name);
+            boolean isFolder = Files.isDirectory(child);
+            int equals = isFolder ? name.indexOf('=') : -1;
+            if (!isFolder
+                    && (UNFINISHED.matcher(name).matches()
+                            || TEMPORARY.matcher(name).matches())) {
+                throw unfinished(child);
+            }
             if (name.startsWith(".") || (name.startsWith("_") && equals < 0) || name.endsWith("_$folder$")) {
                 continue;
             }
-            Map<String, @Nullable String> below = new LinkedHashMap<>(columns);
-            if (equals > 0) {
-                String value = name.substring(equals + 1);
-                below.put(unescape(name.substring(0, equals)), value.equals(HIVE_NULL) ? null : unescape(value));
+            if (isFolder) {
+                collect(
+                        child,
+                        equals > 0 ? with(columns, name.substring(0, equals), name.substring(equals + 1)) : columns);
+            } else if (markers.counts(name)) {
+                addFile(child, columns, true);
             }
-            collect(child, below, found);
         }
+        markers.requireWhole();
+    }
+
+    private void addFile(Path file, Map<String, @Nullable String> columns, boolean inFolder) throws IOException {
+        String name = file.getFileName().toString();
+        Found data = Found.of(file, columns, inFolder);
+        if (UNFINISHED.matcher(name).matches()
+                || (data.bytes == 0 && WITH_HEADER.matcher(name).matches())) {
+            throw unfinished(file);
+        }
+        if (!Files.isRegularFile(file)) {
+            throw new TarnException(ErrorCode.INVALID, file + " is a pipe or a device, which must be named by itself");
+        }
+        found.add(data);
+    }
+
+    /** A shell's pattern names every file of a folder, committed or not. */
+    private void refuseUncommitted(Path file) throws IOException {
+        String name = file.getFileName().toString();
+        Path folder = file.toAbsolutePath().getParent();
+        if (folder == null || !name.contains("-tid-")) {
+            return;
+        }
+        JobMarkers markers = markersOfNamedFiles.get(folder);
+        if (markers == null) {
+            markers = new JobMarkers(folder, names(folder));
+            markersOfNamedFiles.put(folder, markers);
+        }
+        if (!markers.counts(name)) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    file + " is uncommitted or overwritten, by its _committed_ files. Name its folder");
+        }
+    }
+
+    private static TarnException unfinished(Path file) {
+        return new TarnException(
+                ErrorCode.INVALID,
+                file + " is unfinished: it is still being written or copied. Wait for that, or copy it again");
+    }
+
+    private static List<String> names(Path folder) throws IOException {
+        try (Stream<Path> listing = Files.list(folder)) {
+            return listing.sorted().map(child -> child.getFileName().toString()).toList();
+        }
+    }
+
+    private static Map<String, @Nullable String> with(
+            Map<String, @Nullable String> columns, String name, String value) {
+        Map<String, @Nullable String> more = new LinkedHashMap<>(columns);
+        more.put(unescape(name), value.equals(HIVE_NULL) ? null : unescape(value));
+        return more;
     }
 
     /** Only such a table's own log says which of its files count. */

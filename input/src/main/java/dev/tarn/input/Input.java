@@ -44,7 +44,7 @@ public final class Input {
         Columns textColumns = textSchema.map(known::with).orElse(known);
         textSchema.ifPresent(
                 schema -> schemas.put(schema, textFiles(files).getFirst().name()));
-        Map<String, Schema> folderTypes = folderTypes(files.list(), known);
+        Map<String, Schema> folderTypes = folderTypes(files, known);
         // Files of one schema share one instance of it, by which the codec knows it again.
         Map<Schema, Schema> distinct = new HashMap<>();
         for (InputFile file : files.list()) {
@@ -143,19 +143,20 @@ public final class Input {
                 column -> !known.types().containsKey(column)
                         && text.stream()
                                 .allMatch(file -> file.format() == Format.CSV
-                                        || file.folderColumns().containsKey(column)));
+                                        || file.folderColumns().containsKey(column)),
+                files.warnings());
         return all.isEmpty() ? Optional.empty() : Optional.of(all);
     }
 
-    private static Map<String, Schema> folderTypes(List<InputFile> files, Columns known) {
+    private static Map<String, Schema> folderTypes(InputFiles files, Columns known) {
         Shape shape = Shape.ofRows();
-        for (InputFile file : files) {
+        for (InputFile file : files.list()) {
             ObjectNode row = JsonNodeFactory.instance.objectNode();
             file.folderColumns().forEach((column, text) -> row.set(column, Cells.guess(text)));
             row.remove(known.types().keySet());
             shape.add(row, Place.row(file.name(), 1));
         }
-        shape.settleGuesses(known.keys(), column -> true);
+        shape.settleGuesses(known.keys(), column -> true, files.warnings());
         Map<String, Schema> types = new HashMap<>(known.types());
         shape.rowSchema().getFields().forEach(field -> types.put(field.name(), field.schema()));
         return types;

@@ -6,7 +6,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,19 +27,13 @@ record InputFile(
         Path path,
         Format format,
         Map<String, @Nullable String> folderColumns,
+        InputOptions options,
         @Nullable TextStream pipe) {
 
     /** A text file's rows, with what {@code typing} makes of the name and text of each cell. */
     Source<JsonNode> textRows(Columns columns, BiFunction<String, @Nullable String, JsonNode> typing) {
-        Source<ObjectNode> plain = new Source<>(name, () -> {
-            TextStream in = pipe == null ? TextStream.of(Files.newInputStream(path)) : pipe;
-            List<String> keys = columns.keys().stream()
-                    .filter(key -> !folderColumns.containsKey(key))
-                    .toList();
-            return format == Format.CSV
-                    ? new CsvRows(name, in, new Columns(keys, columns.types()))
-                    : new JsonLines(name, in);
-        });
+        Source<ObjectNode> plain =
+                new Source<>(name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text()));
         return plain.map(row -> {
             if (format == Format.CSV) {
                 row.properties()
@@ -52,10 +45,21 @@ record InputFile(
         });
     }
 
+    private CsvRows csv(Columns columns) throws IOException {
+        List<String> keys = columns.keys().stream()
+                .filter(key -> !folderColumns.containsKey(key))
+                .toList();
+        return new CsvRows(name, text(), new Columns(keys, columns.types()), options);
+    }
+
+    private TextStream text() throws IOException {
+        return pipe == null ? TextStream.of(path) : pipe;
+    }
+
     /** A Parquet or Avro file's schema, with the dataset's spelling of names, and then the folders' columns. */
     Schema schema(Columns columns, Map<String, Schema> folderTypes) {
         try {
-            Schema stored = format == Format.PARQUET ? ParquetRows.schema(path) : AvroRows.schema(path);
+            Schema stored = format == Format.PARQUET ? ParquetRows.schema(path, columns) : AvroRows.schema(path);
             List<String> own =
                     stored.getFields().stream().map(Schema.Field::name).toList();
             List<String> names = new ArrayList<>(columns.respell(own));
@@ -70,7 +74,7 @@ record InputFile(
             return names.equals(own) ? stored : AvroTypes.record(stored.getFullName(), names, types);
         } catch (TarnException e) {
             throw new TarnException(ErrorCode.INVALID, name + ": " + e.getMessage(), e);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
             throw Source.unreadable(name, e);
         }
     }
@@ -78,7 +82,7 @@ record InputFile(
     /** A Parquet or Avro file's rows under its {@link #schema}. */
     Source<GenericRecord> records(Schema schema, Columns columns) {
         Source<GenericRecord> stored = new Source<>(
-                name, () -> format == Format.PARQUET ? new ParquetRows(name, path) : new AvroRows(name, path));
+                name, () -> format == Format.PARQUET ? new ParquetRows(name, path, columns) : new AvroRows(name, path));
         return stored.map(row -> {
             GenericRecord fitted = new GenericData.Record(schema);
             int own = row.getSchema().getFields().size();

@@ -1,5 +1,7 @@
 package dev.tarn.input;
 
+import com.google.common.collect.Sets;
+import dev.tarn.input.Folders.Found;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.FileInputStream;
@@ -11,52 +13,63 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The data files that some paths stand for. A path is a file, a folder, a pipe, or {@code -} for standard input. */
 public final class InputFiles implements AutoCloseable {
     private static final Path STANDARD_INPUT = Path.of("-");
+    /** A path keeps only one of a URL's slashes. */
+    private static final Pattern URL = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):/(.*)");
 
+    private final List<Path> paths;
+    private final InputOptions options;
+    private final List<Found> found;
     private final List<InputFile> files = new ArrayList<>();
     private final List<Path> copies = new ArrayList<>();
     private long bytes;
 
-    private InputFiles() {}
+    /** Lists the files, and reads none. Refuses a path that doesn't exist, and a folder that isn't finished. */
+    public InputFiles(List<Path> paths, InputOptions options) {
+        this.paths = paths;
+        this.options = options;
+        this.found = list(paths);
+    }
 
-    /** The files can be read again and again: a pipe is copied to a temporary file. */
+    /** Lists and {@linkplain #open opens} the files. */
     public static InputFiles find(List<Path> paths) {
-        return find(paths, false);
+        return new InputFiles(paths, InputOptions.defaults()).open(false);
     }
 
-    /** As {@link #find}, but text in a pipe is read as it arrives, and so only once. */
-    public static InputFiles stream(Path path) {
-        return find(List.of(path), true);
-    }
-
-    private static InputFiles find(List<Path> paths, boolean streaming) {
-        InputFiles found = new InputFiles();
-        for (Path path : paths) {
-            try {
-                found.add(path, streaming);
-            } catch (IOException | RuntimeException e) {
-                found.close();
-                throw Source.unreadable(path.toString(), e);
+    /**
+     * Tells each file's format. A pipe is copied to a temporary file, so that it can be read again and again.
+     *
+     * @param streaming whether text in a pipe is rather read as it arrives, and so only once
+     */
+    public InputFiles open(boolean streaming) {
+        String name = "";
+        try {
+            for (Found file : found) {
+                name = file.path().toString();
+                addFile(name, file.path(), file.columns());
             }
+            for (Path pipe : paths.stream().filter(InputFiles::isPipe).toList()) {
+                boolean standard = pipe.equals(STANDARD_INPUT);
+                name = standard ? "standard input" : pipe.toString();
+                addPipe(name, standard ? System.in : new FileInputStream(pipe.toFile()), streaming);
+            }
+            return this;
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw Source.unreadable(name, e);
         }
-        return found;
     }
 
-    /** About what {@link #bytes} will be, without reading anything. Refuses a path that doesn't exist. */
-    public static long measure(List<Path> paths) throws IOException {
-        long bytes = 0;
-        for (Path path : paths) {
-            if (!path.equals(STANDARD_INPUT)) {
-                for (Folders.Found file : Folders.list(path)) {
-                    bytes += Files.size(file.path());
-                }
-            }
-        }
-        return bytes;
+    /** About what {@link #bytes} will be, before the files are opened. */
+    public long listedBytes() {
+        return found.stream().mapToLong(Found::bytes).sum();
     }
 
     /** As stored. A pipe that is read as it arrives counts for nothing. */
@@ -68,49 +81,102 @@ public final class InputFiles implements AutoCloseable {
         return files.stream().allMatch(file -> file.pipe() == null);
     }
 
+    /** Refuses numbered files of which one is missing. */
+    public void requireAllShards() {
+        Shards.requireAll(found, options.warnings());
+    }
+
+    /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */
+    public void requireUnchanged() {
+        for (Found changed : Sets.symmetricDifference(Set.copyOf(found), Set.copyOf(list(paths)))) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    changed.path() + " changed while the input was read. Wait until it is written or copied");
+        }
+    }
+
     List<InputFile> list() {
         return files;
     }
 
-    private void add(Path path, boolean streaming) throws IOException {
-        if (path.equals(STANDARD_INPUT)) {
-            addPipe("standard input", System.in, streaming);
-        } else if (!Files.exists(path)) {
-            throw new TarnException(ErrorCode.NOT_FOUND, path + " does not exist");
-        } else if (!Files.isDirectory(path) && !Files.isRegularFile(path)) {
-            addPipe(path.toString(), new FileInputStream(path.toFile()), streaming);
-        } else {
-            Folders.list(path).forEach(file -> addFile(file.path().toString(), file));
+    Warnings warnings() {
+        return options.warnings();
+    }
+
+    private static List<Found> list(List<Path> paths) {
+        Folders folders = new Folders();
+        List<Found> all = new ArrayList<>();
+        for (Path path : paths) {
+            if (isPipe(path)) {
+                continue;
+            }
+            if (!Files.exists(path)) {
+                throw missing(path);
+            }
+            try {
+                all.addAll(folders.list(path));
+            } catch (IOException | RuntimeException e) {
+                throw Source.unreadable(path.toString(), e);
+            }
         }
+        return all;
+    }
+
+    private static boolean isPipe(Path path) {
+        return path.equals(STANDARD_INPUT)
+                || (Files.exists(path) && !Files.isDirectory(path) && !Files.isRegularFile(path));
+    }
+
+    private static TarnException missing(Path path) {
+        var url = URL.matcher(path.toString());
+        if (!url.matches()) {
+            return new TarnException(ErrorCode.NOT_FOUND, path + " does not exist");
+        }
+        return new TarnException(
+                ErrorCode.INVALID,
+                url.group(1).equals("file")
+                        ? "Give a local path without file://, as /" + url.group(2)
+                        : url.group(1) + "://" + url.group(2) + " is not a local path. To push from S3, GCS, Azure or"
+                                + " HDFS, or an Iceberg or Delta table, use Spark or PySpark (docs/spark.md). Or copy"
+                                + " the files here, or pipe one to -");
     }
 
     private void addPipe(String name, InputStream pipe, boolean streaming) throws IOException {
-        TextStream content = TextStream.of(pipe);
-        Format format = Format.of(name, content);
-        if (streaming && format.isText()) {
-            files.add(new InputFile(name, STANDARD_INPUT, format, Map.of(), content));
+        if (!streaming) {
+            addFile(name, copy(pipe), Map.of());
             return;
         }
+        TextStream content = TextStream.of(pipe, true);
+        Format format = Format.of(name, content);
+        if (format.isText()) {
+            files.add(new InputFile(name, STANDARD_INPUT, format, Map.of(), options, content));
+        } else {
+            addFile(name, copy(content.text()), Map.of());
+        }
+    }
+
+    private void addFile(String name, Path path, Map<String, @Nullable String> columns) throws IOException {
+        TextStream content = TextStream.of(path);
+        try (InputStream text = content.text()) {
+            Format format = Format.of(name, content);
+            if (format != Format.EMPTY) {
+                // Parquet and Avro are read by position, which a compressed stream doesn't allow.
+                Path plain = content.isCompressed() && !format.isText() ? copy(text) : path;
+                files.add(new InputFile(name, plain, format, columns, options, null));
+                bytes += Files.size(plain);
+            }
+        }
+    }
+
+    private Path copy(InputStream content) throws IOException {
         Path copy = Files.createTempFile("tarn-input", null);
         copies.add(copy);
         copy.toFile().deleteOnExit();
-        try (InputStream in = content.text();
+        try (content;
                 OutputStream out = Files.newOutputStream(copy)) {
-            in.transferTo(out);
+            content.transferTo(out);
         }
-        addFile(name, new Folders.Found(copy, Map.of()));
-    }
-
-    private void addFile(String name, Folders.Found file) {
-        try {
-            Format format = Format.of(file.path());
-            if (format != Format.EMPTY) {
-                files.add(new InputFile(name, file.path(), format, file.columns(), null));
-                bytes += Files.size(file.path());
-            }
-        } catch (IOException e) {
-            throw Source.unreadable(name, e);
-        }
+        return copy;
     }
 
     @Override

@@ -38,7 +38,9 @@ final class JsonLines implements ChunkReader<ObjectNode> {
         if (found.isEmpty()) {
             return null;
         }
-        return action -> found.forEach(line -> action.accept(Place.line(name, line.number), () -> parse(line.text)));
+        return new Chunk<>(
+                found.stream().mapToLong(line -> line.text.length).sum(),
+                action -> found.forEach(line -> action.accept(Place.line(name, line.number), () -> parse(line.text))));
     }
 
     /** Reads once, and returns false at the end. */

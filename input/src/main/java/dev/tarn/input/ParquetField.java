@@ -42,19 +42,20 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
     }
 
     /** What a node needs to know of those above it. */
-    private record Position(String path, int layer, Origin origin) {
+    private record Position(String path, int layer, Origin origin, ParquetUnits units) {
         Position field(int index) {
-            return new Position(AvroTypes.nested(path, index), layer, origin);
+            return new Position(AvroTypes.nested(path, index), layer, origin, units);
         }
 
         Position nextLayer() {
-            return new Position(path, layer + 1, origin);
+            return new Position(path, layer + 1, origin, units);
         }
     }
 
     static ParquetField root(ParquetFileReader file) {
         Origin origin = Origin.of(file.getFileMetaData().keyValueMetadata());
-        return struct(file.getFileSchema().getRootNode().children(), new Position(AvroTypes.ROW, 0, origin));
+        Position top = new Position(AvroTypes.ROW, 0, origin, ParquetUnits.of(file));
+        return struct(file.getFileSchema().getRootNode().children(), top);
     }
 
     private static ParquetField of(SchemaNode node, Position at) {
@@ -67,7 +68,7 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
     private static ParquetField element(SchemaNode node, Position at) {
         boolean optional = node.repetitionType() == RepetitionType.OPTIONAL;
         if (node instanceof PrimitiveNode leaf) {
-            ParquetField field = ParquetLeaves.of(leaf, at.origin());
+            ParquetField field = ParquetLeaves.of(leaf, at.origin(), at.units().of(leaf));
             return optional ? field.orNull(node, ColumnReader::getLeafValidity) : field;
         }
         GroupNode group = (GroupNode) node;

@@ -17,12 +17,14 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.util.Utf8;
+import org.jspecify.annotations.Nullable;
 
 /** Parquet's primitive types as Avro's, without loss. */
 final class ParquetLeaves {
@@ -37,8 +39,12 @@ final class ParquetLeaves {
         this.node = node;
     }
 
-    static ParquetField of(PrimitiveNode node, Origin origin) {
+    /** @param duration the unit, if the column holds durations */
+    static ParquetField of(PrimitiveNode node, Origin origin, @Nullable ChronoUnit duration) {
         ParquetLeaves leaf = new ParquetLeaves(node, origin);
+        if (duration != null) {
+            return leaf.duration(duration);
+        }
         return node.type() == PhysicalType.INT96 ? leaf.int96() : leaf.annotated();
     }
 
@@ -54,6 +60,9 @@ final class ParquetLeaves {
                 field(
                         Schema.create(Schema.Type.FLOAT),
                         value -> Float.float16ToFloat(littleEndian(value).getShort()));
+            case LogicalType.NullType _ -> field(Schema.create(Schema.Type.NULL), value -> value);
+            case LogicalType.IntervalType _ ->
+                field(durationOf("millis"), value -> intervalMillis(littleEndian(value)));
             case LogicalType.DateType _ -> dated(LogicalTypes.date());
             case TimestampType type -> dated(timestamp(type));
             case TimeType type
@@ -73,6 +82,40 @@ final class ParquetLeaves {
                         value -> bytes(new BigInteger(Long.toUnsignedString((Long) value))));
             case null, default -> field(physicalSchema(), value -> value);
         };
+    }
+
+    private ParquetField duration(ChronoUnit unit) {
+        return switch (unit) {
+            case SECONDS -> field(durationOf("millis"), value -> secondsAsMillis((Long) value));
+            case MILLIS, MICROS, NANOS -> field(durationOf(unit.name().toLowerCase(Locale.ROOT)), value -> value);
+            default -> throw refuseMonths();
+        };
+    }
+
+    private long secondsAsMillis(long seconds) {
+        try {
+            return Math.multiplyExact(seconds, 1000);
+        } catch (ArithmeticException e) {
+            throw refuse("has a duration of " + seconds + " s, which doesn't fit in milliseconds");
+        }
+    }
+
+    private long intervalMillis(ByteBuffer interval) {
+        if (interval.getInt() != 0) {
+            throw refuseMonths();
+        }
+        return Duration.ofDays(Integer.toUnsignedLong(interval.getInt())).toMillis()
+                + Integer.toUnsignedLong(interval.getInt());
+    }
+
+    private TarnException refuseMonths() {
+        return refuse("has an interval in months, which have no fixed length. Cast it to a number or to text");
+    }
+
+    private static Schema durationOf(String unit) {
+        Schema type = Schema.create(Schema.Type.LONG);
+        type.addProp(org.apache.avro.LogicalType.LOGICAL_TYPE_PROP, "duration-" + unit);
+        return type;
     }
 
     /** Spark writes whole microseconds, and dates such as 9999-12-31 that a long's nanoseconds don't reach. */

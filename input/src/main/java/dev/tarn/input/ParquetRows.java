@@ -42,27 +42,26 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     /** The pool of daemon threads that decodes pages. Each keeps a buffer the size of a page. */
     private static final HardwoodContext DECODERS = HardwoodContext.create(Input.threads());
 
-    private static final int MAX_BATCH_ROWS = 2048;
-
     private final String name;
     private final long fileBytes;
     private final ParquetFileReader file;
     private final ParquetField root;
+    private final PandasIndex index;
     private final long rows;
     private final @Nullable ColumnReaders columns;
     private final int batchRows;
     private final @Nullable RowReader byRow;
     private long rowsRead;
 
-    ParquetRows(String name, Path path) throws IOException {
+    ParquetRows(String name, Path path, Columns known) throws IOException {
         this.name = name;
         fileBytes = Files.size(path);
-        file = ParquetFileReader.open(InputFile.of(path), DECODERS);
+        InputFile content = InputFile.of(path);
+        file = ParquetFileReader.open(content, DECODERS);
         root = ParquetField.root(file);
-        // Some writers leave the file's own row count at 0.
-        List<RowGroup> groups = file.getFileMetaData().rowGroups();
-        rows = groups.stream().mapToLong(RowGroup::numRows).sum();
-        batchRows = batchRows(groups);
+        rows = rows(file);
+        index = index(file, root, known);
+        batchRows = ParquetBatches.rows(file, content, DECODERS);
         byRow = hasBareRepeatedField(file.getFileSchema().getRootNode()) ? file.rowReader() : null;
         columns = rows == 0 || byRow != null
                 ? null
@@ -81,23 +80,22 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
                         (!wraps && child.repetitionType() == RepetitionType.REPEATED) || hasBareRepeatedField(child));
     }
 
-    static Schema schema(Path path) throws IOException {
-        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
-            return ParquetField.root(file).schema();
-        }
+    /** Some writers leave the file's own row count at 0. */
+    private static long rows(ParquetFileReader file) {
+        return file.getFileMetaData().rowGroups().stream()
+                .mapToLong(RowGroup::numRows)
+                .sum();
     }
 
-    private static int batchRows(List<RowGroup> groups) {
-        long rowBytes = 1;
-        for (RowGroup group : groups) {
-            long bytes = group.columns().stream()
-                    .mapToLong(column -> Math.max(
-                            column.metaData().totalUncompressedSize(),
-                            column.metaData().numValues() * Long.BYTES))
-                    .sum();
-            rowBytes = Math.max(rowBytes, bytes / Math.max(1, group.numRows()));
+    private static PandasIndex index(ParquetFileReader file, ParquetField root, Columns known) {
+        return new PandasIndex(
+                file.getFileMetaData().keyValueMetadata().get("pandas"), root.schema(), rows(file), known);
+    }
+
+    static Schema schema(Path path, Columns known) throws IOException {
+        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
+            return index(file, ParquetField.root(file), known).schema();
         }
-        return Math.clamp(CHUNK_BYTES / rowBytes, 1, MAX_BATCH_ROWS);
     }
 
     @Override
@@ -123,12 +121,14 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
     private Chunk<GenericRecord> chunk(int count, IntFunction<@Nullable Object> values) {
         long first = rowsRead + 1;
         rowsRead += count;
-        return action -> {
+        return new Chunk<>(CHUNK_BYTES, action -> {
             for (int i = 0; i < count; i++) {
                 int row = i;
-                action.accept(Place.row(name, first + row), () -> (GenericRecord) requireNonNull(values.apply(row)));
+                action.accept(
+                        Place.row(name, first + row),
+                        () -> index.apply((GenericRecord) requireNonNull(values.apply(row)), first - 1 + row));
             }
-        };
+        });
     }
 
     @Override

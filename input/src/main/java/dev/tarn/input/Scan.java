@@ -8,18 +8,24 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over some files, with a thread for each receiver. Threads take turns to cut a chunk from an open file, and
- * decode it on their own, so one big file keeps them all busy. With one receiver, rows arrive in order.
+ * decode it on their own, so one big file keeps them all busy. Large chunks are decoded fewer at a time. With one
+ * receiver, rows arrive in order.
  */
 final class Scan<T> {
     /** An open Parquet file holds several decoded pages of each column. */
     private static final long HEAP_PER_OPEN_FILE = 256 << 20;
 
+    /** Decoded rows take many times the room of their chunk. */
+    private static final int MAX_CHUNKS_KIB = (int) (Runtime.getRuntime().maxMemory() / 1024 / 32);
+
+    private final Semaphore roomKib = new Semaphore(MAX_CHUNKS_KIB, true);
     private final Iterator<Source<T>> unopened;
     private final Deque<OpenFile> open = new ArrayDeque<>();
     private final long maxOpen;
@@ -50,16 +56,31 @@ final class Scan<T> {
     private void work(Receiver<T> receiver) {
         try {
             for (OpenFile file = nextInTurn(); file != null && receiver.wantsMore(); file = nextInTurn()) {
-                Chunk<T> chunk = file.next();
-                if (chunk == null) {
-                    forget(file);
-                } else {
-                    chunk.decode(receiver);
-                }
+                take(file, receiver);
             }
         } catch (RuntimeException | Error e) {
             failure.compareAndSet(null, e);
         }
+    }
+
+    private void take(OpenFile file, Receiver<T> receiver) {
+        Chunk<T> chunk = null;
+        try {
+            chunk = file.next();
+            if (chunk == null) {
+                forget(file);
+            } else {
+                chunk.decode(receiver);
+            }
+        } catch (OutOfMemoryError e) {
+            throw Source.unreadable(file.source.name(), e);
+        } finally {
+            roomKib.release(chunk == null ? 0 : weightKib(chunk));
+        }
+    }
+
+    private static int weightKib(Chunk<?> chunk) {
+        return (int) Math.min(chunk.bytes() >> 10, MAX_CHUNKS_KIB);
     }
 
     private synchronized @Nullable OpenFile nextInTurn() {
@@ -101,9 +122,12 @@ final class Scan<T> {
                 reportedBytes = bytes;
                 if (chunk == null) {
                     close();
+                } else {
+                    // With the file's lock held, so that other threads cut no more meanwhile.
+                    roomKib.acquireUninterruptibly(weightKib(chunk));
                 }
                 return chunk;
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
                 failure.compareAndSet(null, Source.unreadable(source.name(), e));
                 close();
                 return null;

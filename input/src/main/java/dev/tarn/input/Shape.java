@@ -16,23 +16,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The kinds of value seen at one spot of some JSON rows, from which a type is inferred. Not thread-safe. */
 final class Shape {
     /** An object with more names than this is taken for a map, whose names are data. */
     private static final int MAX_FIELDS = 1000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Shape.class);
+    private static final int MAX_SHAPES = 50_000;
     private static final Pattern WITH_COMMA =
             Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
     /** A sign that no parser takes, or what spreadsheets, R and databases write for a missing number. */
@@ -60,6 +61,9 @@ final class Shape {
     }
 
     private final boolean isRow;
+    /** How many shapes the row's whole tree has. */
+    private final AtomicInteger size;
+
     private final Map<Kind, Place> kinds = new EnumMap<>(Kind.class);
     private final Map<String, Shape> fields = new HashMap<>();
     private @Nullable Shape elements;
@@ -68,14 +72,21 @@ final class Shape {
     private Place first;
     private int position;
 
-    private Shape(boolean isRow, Place first, int position) {
+    private Shape(boolean isRow, AtomicInteger size, Place first, int position) {
+        if (size.incrementAndGet() > MAX_SHAPES) {
+            throw new TarnException(
+                    ErrorCode.TOO_LARGE,
+                    "the rows have over " + MAX_SHAPES
+                            + " different fields. If their names are data, make them a map in the dataset's --schema");
+        }
         this.isRow = isRow;
+        this.size = size;
         this.first = first;
         this.position = position;
     }
 
     static Shape ofRows() {
-        return new Shape(true, Place.line("", 0), 0);
+        return new Shape(true, new AtomicInteger(), Place.line("", 0), 0);
     }
 
     boolean isEmpty() {
@@ -114,16 +125,16 @@ final class Shape {
     }
 
     /** Columns whose values were guessed from text stay text, unless all the guesses agree. */
-    void settleGuesses(List<String> keys, Predicate<String> guessed) {
+    void settleGuesses(List<String> keys, Predicate<String> guessed, Warnings warnings) {
         fields.forEach((name, column) -> {
             if (guessed.test(name)) {
-                column.settleGuess(name, keys.contains(name));
+                column.settleGuess(name, keys.contains(name), warnings);
             }
         });
     }
 
     /** A column's first type is its type for good, so a likely number never becomes text in silence. */
-    private void settleGuess(String name, boolean isKey) {
+    private void settleGuess(String name, boolean isKey, Warnings warnings) {
         Place unclear = kinds.get(isKey ? Kind.FRACTION : Kind.NUMBER_LIKE_TEXT);
         if (unclear != null && only(Kind.INTEGER, Kind.FRACTION, Kind.NUMBER_LIKE_TEXT)) {
             String problem = isKey
@@ -134,14 +145,17 @@ final class Shape {
         Place standIn = kinds.get(Kind.NUMBER_STAND_IN);
         boolean hasNumbers = kinds.containsKey(Kind.INTEGER) || kinds.containsKey(Kind.FRACTION);
         if (standIn != null && hasNumbers && only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE, Kind.NUMBER_STAND_IN)) {
-            throw standIn.refuse("Field '" + name + "' has numbers, but none here. Write numbers like -1234.5 and leave"
-                    + " a missing one empty, or make it a string in the dataset's --schema");
+            throw standIn.refuse(
+                    "Field '" + name
+                            + "' has numbers, but none here. Write numbers like -1234.5, name what stands for a missing one with --null, or make it a string in the dataset's --schema");
         }
         if (only(Kind.BOOLEAN) || only(Kind.INTEGER, Kind.FRACTION, Kind.NON_FINITE)) {
             return;
         }
         if (kinds.containsKey(Kind.TEXT) && hasNumbers) {
-            LOG.warn("Field '{}' has numbers, but is stored as text because of {}", name, kinds.get(Kind.TEXT));
+            warnings.once(
+                    "text " + name,
+                    () -> "Field '" + name + "' has numbers, but is stored as text because of " + kinds.get(Kind.TEXT));
         }
         kinds.clear();
     }
@@ -236,21 +250,28 @@ final class Shape {
         if (mapValues != null || (!isRow && fields.size() >= MAX_FIELDS && !fields.containsKey(name))) {
             return becomeMap();
         }
-        return fields.computeIfAbsent(name, _ -> new Shape(false, place, index));
+        return fields.computeIfAbsent(name, _ -> new Shape(false, size, place, index));
     }
 
     private Shape becomeMap() {
         if (mapValues == null) {
-            mapValues = new Shape(false, first, 0);
+            mapValues = new Shape(false, size, first, 0);
             fields.values().forEach(mapValues::merge);
+            fields.values().forEach(Shape::discard);
             fields.clear();
         }
         return mapValues;
     }
 
+    private void discard() {
+        size.decrementAndGet();
+        fields.values().forEach(Shape::discard);
+        Stream.of(elements, mapValues).filter(Objects::nonNull).forEach(Shape::discard);
+    }
+
     private Shape elements() {
         if (elements == null) {
-            elements = new Shape(false, first, 0);
+            elements = new Shape(false, size, first, 0);
         }
         return elements;
     }

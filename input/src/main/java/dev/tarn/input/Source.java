@@ -1,9 +1,11 @@
 package dev.tarn.input;
 
+import com.google.common.base.Throwables;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** A file and the way to read it. */
@@ -17,14 +19,27 @@ record Source<T>(String name, Opener<T> opener) {
     }
 
     /** Libraries report a damaged file with all kinds of exceptions, and without its name. */
-    static TarnException unreadable(String name, Exception cause) {
-        if (cause instanceof TarnException known) {
+    static TarnException unreadable(String name, Throwable failure) {
+        if (failure instanceof TarnException known) {
             return known;
         }
-        String reason = cause instanceof AccessDeniedException ? "permission denied" : cause.getMessage();
-        return new TarnException(
-                ErrorCode.INVALID,
-                name + " can't be read: " + (reason == null ? "it is damaged or cut short" : reason),
-                cause);
+        if (Throwables.getRootCause(failure) instanceof OutOfMemoryError) {
+            return new TarnException(
+                    ErrorCode.TOO_LARGE,
+                    name + " has a row, page or block too large for a heap of "
+                            + (Runtime.getRuntime().maxMemory() >> 20)
+                            + " MiB. Unless the file is damaged, give it more with TARN_JAVA_OPTS=-Xmx",
+                    failure);
+        }
+        return new TarnException(ErrorCode.INVALID, name + " can't be read: " + reason(failure), failure);
+    }
+
+    private static String reason(Throwable failure) {
+        if (failure instanceof AccessDeniedException) {
+            return "permission denied";
+        }
+        String outer = Objects.requireNonNullElse(failure.getMessage(), "it is damaged or cut short");
+        String inner = Throwables.getRootCause(failure).getMessage();
+        return inner == null || outer.contains(inner) ? outer : outer + ": " + inner;
     }
 }

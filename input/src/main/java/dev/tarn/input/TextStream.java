@@ -2,29 +2,48 @@ package dev.tarn.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.io.CountingInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.util.Set;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** A text file's content: decompressed, in UTF-8, and without a byte order mark. */
-record TextStream(BufferedInputStream text, CountingInputStream stored) {
-    private static final byte[] GZIP = {0x1f, (byte) 0x8b};
-    private static final byte[] ZSTD = {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd};
+record TextStream(BufferedInputStream text, CountingInputStream stored, boolean isCompressed, boolean isPipe) {
+    private static final Set<String> CODECS = Set.of(
+            CompressorStreamFactory.GZIP,
+            CompressorStreamFactory.ZSTANDARD,
+            CompressorStreamFactory.BZIP2,
+            CompressorStreamFactory.XZ,
+            CompressorStreamFactory.DEFLATE,
+            CompressorStreamFactory.LZ4_FRAMED,
+            CompressorStreamFactory.SNAPPY_FRAMED);
+    /** Reads every member of a file, each with a dictionary of at most half the heap. */
+    private static final CompressorStreamFactory COMPRESSORS =
+            new CompressorStreamFactory(true, (int) (Runtime.getRuntime().maxMemory() / 1024 / 2));
+
     private static final int BUFFER_BYTES = 64 << 10;
 
-    static TextStream of(InputStream file) throws IOException {
+    static TextStream of(Path file) throws IOException {
+        return of(Files.newInputStream(file), false);
+    }
+
+    static TextStream of(InputStream file, boolean isPipe) throws IOException {
         CountingInputStream stored = new CountingInputStream(file);
+        BufferedInputStream buffered = new BufferedInputStream(stored, BUFFER_BYTES);
+        InputStream plain = decompress(buffered);
         BOMInputStream marked = BOMInputStream.builder()
-                .setInputStream(decompress(new BufferedInputStream(stored, BUFFER_BYTES)))
+                .setInputStream(plain)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         InputStream text = !marked.hasBOM() || marked.hasBOM(ByteOrderMark.UTF_8)
@@ -35,7 +54,7 @@ record TextStream(BufferedInputStream text, CountingInputStream stored) {
                                 Charset.forName(marked.getBOMCharsetName()).newDecoder()))
                         .setCharset(UTF_8)
                         .get();
-        return new TextStream(new BufferedInputStream(text, BUFFER_BYTES), stored);
+        return new TextStream(new BufferedInputStream(text, BUFFER_BYTES), stored, !plain.equals(buffered), isPipe);
     }
 
     static boolean startsWith(BufferedInputStream in, byte[] magic) throws IOException {
@@ -57,13 +76,12 @@ record TextStream(BufferedInputStream text, CountingInputStream stored) {
     }
 
     private static InputStream decompress(BufferedInputStream in) throws IOException {
-        if (startsWith(in, GZIP)) {
-            // The JDK's reader passes over damage between the members of a file.
-            return GzipCompressorInputStream.builder()
-                    .setInputStream(in)
-                    .setDecompressConcatenated(true)
-                    .get();
+        String codec;
+        try {
+            codec = CompressorStreamFactory.detect(in);
+        } catch (CompressorException plain) {
+            return in;
         }
-        return startsWith(in, ZSTD) ? new ZstdInputStreamNoFinalizer(in) : in;
+        return CODECS.contains(codec) ? COMPRESSORS.createCompressorInputStream(codec, in) : in;
     }
 }

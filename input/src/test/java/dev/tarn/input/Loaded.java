@@ -3,6 +3,7 @@ package dev.tarn.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.SchemaPlan;
@@ -10,6 +11,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What a dataset would hold after a push of some files: each key's text, and its value as JSON. */
-record Loaded(Dataset dataset, Map<String, String> rows) {
+record Loaded(Dataset dataset, Map<String, String> rows, List<String> warnings) {
     static Dataset keyedBy(String... columns) {
         return Dataset.newBuilder()
                 .setSpec(DatasetSpec.newBuilder().setName("test").addAllKeyColumns(List.of(columns)))
@@ -25,7 +27,14 @@ record Loaded(Dataset dataset, Map<String, String> rows) {
     }
 
     static Loaded from(Dataset before, Path path) {
-        try (InputFiles files = InputFiles.find(List.of(path))) {
+        return from(before, List.of(path), null, null);
+    }
+
+    static Loaded from(Dataset before, List<Path> paths, Quotes quotes, List<String> nulls) {
+        List<String> warnings = new ArrayList<>();
+        InputOptions options = new InputOptions(quotes, nulls, new Warnings(warnings::add));
+        try (InputFiles files = new InputFiles(paths, options).open(false)) {
+            files.requireAllShards();
             Input input = new Input(files, before);
             Dataset dataset = new SchemaPlan(before, input.schemas()).dataset();
             DatasetCodec codec = DatasetCodec.of(dataset);
@@ -40,7 +49,7 @@ record Loaded(Dataset dataset, Map<String, String> rows) {
             AtomicLong progress = new AtomicLong();
             input.read(Collections.nCopies(4, collect), progress::addAndGet);
             assertThat(progress).hasValue(files.bytes());
-            return new Loaded(dataset, rows);
+            return new Loaded(dataset, rows, warnings);
         }
     }
 }

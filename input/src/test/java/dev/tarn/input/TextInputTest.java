@@ -55,7 +55,7 @@ class TextInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"n/a", "NULL", "\\N", "#DIV/0!", "(0.25)", "0.25-", "\u22120.25"})
+    @ValueSource(strings = {"n/a", "NULL", "#DIV/0!", "(0.25)", "0.25-", "\u22120.25"})
     void aStandInDoesntTurnNumbersIntoTextForGood(String cell) throws IOException {
         assertThatThrownBy(() -> load(keyedBy("id"), "id,x\n1,1.5\n2," + cell))
                 .hasMessageContainingAll("line 3", "'x'");

@@ -20,7 +20,6 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -54,13 +53,13 @@ public final class FilePush {
         this.notes = notes;
     }
 
-    public PushResult run(List<Path> paths, PushJob.Option... options) throws IOException {
+    public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
         Thread onSignal = new Thread(() -> abort("The push command was stopped"));
         Runtime.getRuntime().addShutdownHook(onSignal);
-        try (InputFiles files = InputFiles.find(paths)) {
-            Input input = new Input(files, job.dataset());
+        try {
+            Input input = new Input(files.open(false), job.dataset());
             try {
-                return push(input, files.bytes(), options);
+                return push(input, files, options);
             } catch (TarnException e) {
                 if (sealing || e.code() != ErrorCode.INVALID) {
                     throw e;
@@ -68,7 +67,7 @@ public final class FilePush {
                 // The first try's attempts aren't in the manifest, so what they wrote doesn't count.
                 Input wider = input.withNewColumns().orElseThrow(() -> e);
                 notes.accept("The input has new columns, which are added to the schema.");
-                return push(wider, files.bytes(), options);
+                return push(wider, files, options);
             }
         } catch (IOException | RuntimeException e) {
             if (!sealing) {
@@ -80,13 +79,14 @@ public final class FilePush {
         }
     }
 
-    private PushResult push(Input input, long bytes, PushJob.Option... options) throws IOException {
+    private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
-        List<TaskResult> results = write(input, bytes, codec);
+        List<TaskResult> results = write(input, files.bytes(), codec);
+        files.requireUnchanged();
         job.checkKeyCount(results, options);
         schemas.register(admin);
         sealing = true;

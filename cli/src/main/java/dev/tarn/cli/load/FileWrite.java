@@ -5,6 +5,7 @@ import static dev.tarn.client.TarnClient.await;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
+import dev.tarn.input.InputOptions;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Limits;
@@ -21,12 +22,12 @@ public final class FileWrite {
     private FileWrite() {}
 
     /** Returns the number of rows, all saved. A failure says which were. */
-    public static long run(TarnClient client, String name, Path path) {
+    public static long run(TarnClient client, String name, Path path, InputOptions options) {
         Dataset dataset = await(client.admin().describe(name));
         boolean needsInference =
                 dataset.getSchemasCount() == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
-        try (InputFiles files = needsInference ? InputFiles.find(List.of(path)) : InputFiles.stream(path)) {
+        try (InputFiles files = new InputFiles(List.of(path), options).open(!needsInference)) {
             Input input = new Input(files, dataset);
             SchemaPlan schemas = new SchemaPlan(dataset, input.schemas());
             if (files.canBeReadAgain()) {

@@ -1,0 +1,27 @@
+package dev.tarn.input;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the user has said about the input, where the files themselves leave doubt.
+ *
+ * @param quotes null to read standard quotes, and refuse those that seem to have swallowed rows
+ * @param nulls the cells of CSV that stand for null, besides the empty one; null if the user has named none
+ */
+public record InputOptions(
+        @Nullable Quotes quotes, @Nullable List<String> nulls, Warnings warnings) {
+    /** Nothing is said, and warnings are logged. */
+    public static InputOptions defaults() {
+        return new InputOptions(null, null, new Warnings(LoggerFactory.getLogger(InputOptions.class)::warn));
+    }
+
+    /** What a double quote means in CSV. */
+    public enum Quotes {
+        /** It encloses a cell, and is doubled within one. */
+        STANDARD,
+        /** It is text like any other. */
+        NONE
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tarn.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
+import java.nio.ByteBuffer;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.TimeUnit;
+import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The units of a Parquet file's durations. Parquet stores those as bare integers, and only the writer's own schema in
+ * the file's metadata tells what they count. That schema has the same leaves as the file, in the same order.
+ */
+final class ParquetUnits {
+    private static final String ARROW_SCHEMA = "ARROW:schema";
+    private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+    private static final int ARROW_CONTINUATION = -1;
+
+    private final List<@Nullable ChronoUnit> leaves = new ArrayList<>();
+    private final int columns;
+
+    private ParquetUnits(int columns) {
+        this.columns = columns;
+    }
+
+    static ParquetUnits of(ParquetFileReader file) {
+        Map<String, String> metadata = file.getFileMetaData().keyValueMetadata();
+        ParquetUnits units = new ParquetUnits(file.getFileSchema().getColumnCount());
+        String arrow = metadata.get(ARROW_SCHEMA);
+        String spark = metadata.get(SPARK_SCHEMA);
+        if (arrow != null) {
+            units.addArrow(ByteBuffer.wrap(Base64.getDecoder().decode(arrow)));
+        } else if (spark != null && spark.contains("\"interval ")) {
+            units.addSpark(Json.parse(spark));
+        }
+        if (units.leaves.size() != units.columns && units.leaves.stream().anyMatch(unit -> unit != null)) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "it has durations, but the schema that gives their unit is of other columns");
+        }
+        return units;
+    }
+
+    /** Null unless the column holds durations. */
+    @Nullable
+    ChronoUnit of(PrimitiveNode leaf) {
+        return leaf.columnIndex() < leaves.size() ? leaves.get(leaf.columnIndex()) : null;
+    }
+
+    private void addArrow(ByteBuffer framed) {
+        // The message's length comes first, in newer writers after a marker.
+        if (framed.getInt() == ARROW_CONTINUATION) {
+            framed.getInt();
+        }
+        Schema schema = (Schema) Message.getRootAsMessage(framed.slice()).header(new Schema());
+        for (int i = 0; i < schema.fieldsLength() && leaves.size() <= columns; i++) {
+            addArrow(schema.fields(i), 0);
+        }
+    }
+
+    private void addArrow(Field field, int depth) {
+        for (int i = 0; i < field.customMetadataLength(); i++) {
+            if ("pandas.period".equals(field.customMetadata(i).value())) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "the column " + field.name() + " holds pandas periods, which are stored as bare counts."
+                                + " Convert it with to_timestamp()");
+            }
+        }
+        if (field.childrenLength() == 0 || depth > 2 * Limits.NESTING_DEPTH) {
+            leaves.add(field.typeType() == Type.Duration ? unit((Duration) field.type(new Duration())) : null);
+            return;
+        }
+        // A damaged schema may have cycles.
+        for (int i = 0; i < field.childrenLength() && leaves.size() <= columns; i++) {
+            addArrow(field.children(i), depth + 1);
+        }
+    }
+
+    private static ChronoUnit unit(Duration type) {
+        return switch (type.unit()) {
+            case TimeUnit.SECOND -> ChronoUnit.SECONDS;
+            case TimeUnit.MILLISECOND -> ChronoUnit.MILLIS;
+            case TimeUnit.MICROSECOND -> ChronoUnit.MICROS;
+            default -> ChronoUnit.NANOS;
+        };
+    }
+
+    private void addSpark(JsonNode type) {
+        switch (type.path("type").asText()) {
+            case "struct" -> type.path("fields").forEach(field -> addSpark(field.path("type")));
+            case "array" -> addSpark(type.path("elementType"));
+            case "map" -> List.of("keyType", "valueType").forEach(part -> addSpark(type.path(part)));
+            case "udt" -> addSpark(type.path("sqlType"));
+            default -> leaves.add(sparkUnit(type.asText()));
+        }
+    }
+
+    private static @Nullable ChronoUnit sparkUnit(String type) {
+        if (!type.startsWith("interval ")) {
+            return null;
+        }
+        return type.contains("year") || type.contains("month") ? ChronoUnit.MONTHS : ChronoUnit.MICROS;
+    }
+}

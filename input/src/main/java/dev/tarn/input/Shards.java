@@ -1,0 +1,73 @@
+package dev.tarn.input;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds holes in series of numbered files. */
+final class Shards {
+    /** Beam, TensorFlow and Hugging Face name the total. */
+    private static final Pattern WITH_TOTAL = Pattern.compile("(|.*\\D)(\\d{1,12})[-_]of[-_](\\d{1,12})(\\D.*|)");
+    /** Hadoop, Spark, Dask and BigQuery count from 0. */
+    private static final Pattern COUNTED =
+            Pattern.compile("(part[-.](?:[mr]-)?(?!\\d{7})|.*\\D(?=0\\d{11}(?:\\.|$)))(\\d{1,12})(\\D.*|)");
+
+    /** @param total 0 if the names don't say */
+    private record Series(@Nullable Path folder, String prefix, long total) {}
+
+    private Shards() {}
+
+    /** Refuses a series that lacks a file. Where that may be an empty one that was never written, it warns. */
+    static void requireAll(List<Folders.Found> files, Warnings warnings) {
+        Map<Series, NavigableSet<Long>> found = new LinkedHashMap<>();
+        for (Folders.Found file : files) {
+            Path folder = file.path().getParent();
+            String name = file.path().getFileName().toString();
+            Matcher numbered = WITH_TOTAL.matcher(name);
+            long total = numbered.matches() ? Long.parseLong(numbered.group(3)) : 0;
+            if (total == 0) {
+                numbered = COUNTED.matcher(name);
+                // A name=value folder has files only from the tasks that had such rows.
+                if (!numbered.matches() || !file.inFolder() || isPartition(folder)) {
+                    continue;
+                }
+            }
+            found.computeIfAbsent(new Series(folder, numbered.group(1), total), _ -> new TreeSet<>())
+                    .add(Long.parseLong(numbered.group(2)));
+        }
+        found.forEach((series, numbers) -> check(series, numbers, warnings));
+    }
+
+    private static boolean isPartition(@Nullable Path folder) {
+        return folder != null && String.valueOf(folder.getFileName()).contains("=");
+    }
+
+    private static void check(Series series, NavigableSet<Long> numbers, Warnings warnings) {
+        boolean fromZero = numbers.first() == 0 || (series.total > 0 && numbers.last() < series.total);
+        long first = fromZero ? 0 : series.total > 0 ? 1 : numbers.first();
+        long expected = series.total > 0 ? series.total : numbers.last() - first + 1;
+        if (numbers.size() >= expected) {
+            return;
+        }
+        long missing = first;
+        while (numbers.contains(missing)) {
+            missing++;
+        }
+        Path folder = series.folder == null ? Path.of("") : series.folder;
+        String hole = "%s* has %d of %d shards: number %d is missing"
+                .formatted(folder.resolve(series.prefix), numbers.size(), expected, missing);
+        if (series.total > 0 || !Files.exists(folder.resolve(JobMarkers.SUCCESS))) {
+            throw new TarnException(ErrorCode.INVALID, hole + ". To push without it, add --confirm");
+        }
+        warnings.once(hole, () -> hole + ". Spark writes no file for an empty part; otherwise its rows are lost");
+    }
+}

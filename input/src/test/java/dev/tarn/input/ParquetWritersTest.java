@@ -1,0 +1,70 @@
+package dev.tarn.input;
+
+import static dev.tarn.input.Loaded.keyedBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.records.Row;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.GZIPOutputStream;
+import org.apache.avro.util.Utf8;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files as pandas, Polars, PyArrow and DuckDB write them. make_writers.py, beside them, has their content. */
+class ParquetWritersTest {
+    @Test
+    void refusesCountsOfMonths() {
+        assertThatThrownBy(() -> load("months")).hasMessageContainingAll("column wait", "months");
+        assertThatThrownBy(() -> load("period")).hasMessageContainingAll("column month", "to_timestamp");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"range-index", "unnamed-index"})
+    void hasTheColumnsThatPandasShows(String name) {
+        assertThat(load(name).rows()).isEqualTo(Map.of("10", "{'v':0.5}", "7", "{'v':0.25}"));
+    }
+
+    @Test
+    void readsBrotliAndAFileThatIsCompressedWhole(@TempDir Path dir) throws IOException {
+        Path packed = dir.resolve("rows.parquet.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+            Files.copy(path("brotli"), out);
+        }
+        assertThat(load("brotli").rows()).isEqualTo(Map.of("1", "{'v':'x'}"));
+        assertThat(Loaded.from(keyedBy("id"), packed).rows()).isEqualTo(Map.of("1", "{'v':'x'}"));
+    }
+
+    @Test
+    void decodesFewRowsAtOnceWhereADictionaryRepeatsALargeValue() {
+        AtomicLong bytes = new AtomicLong();
+        Receiver<Row> count = (row, place) ->
+                bytes.addAndGet(((Utf8) ((Row.Avro) row).fields().get("page")).getByteLength());
+        try (InputFiles files = InputFiles.find(List.of(path("dictionary")))) {
+            new Input(files, keyedBy("id")).read(Collections.nCopies(4, count), read -> {});
+        }
+        assertThat(bytes).hasValue(3000L * 400_000);
+    }
+
+    private static Loaded load(String name) {
+        return load(keyedBy("id"), name);
+    }
+
+    private static Loaded load(Dataset dataset, String name) {
+        return Loaded.from(dataset, path(name));
+    }
+
+    private static Path path(String name) {
+        return Path.of("src/test/resources/writers", name + ".parquet");
+    }
+}

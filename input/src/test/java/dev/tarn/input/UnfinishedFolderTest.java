@@ -1,0 +1,158 @@
+package dev.tarn.input;
+
+import static dev.tarn.input.Loaded.keyedBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each data file has one row, whose key is the file's number among those written. */
+class UnfinishedFolderTest {
+    @TempDir
+    Path dir;
+
+    private final List<Path> written = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.csv._COPYING_",
+                "b.csv_.gstmp",
+                "b.csv.crdownload",
+                "b.csv.part",
+                "b.csv.tmp",
+                "b.csv.3f9a1c2e.partial",
+                "b.csv.6eF5b5da",
+                ".b.csv.Xk29aQ",
+                ".part-0-1.inprogress.7c1e",
+                "day=1/b.csv._COPYING_"
+            })
+    void refusesAFileThatIsStillBeingCopied(String name) throws IOException {
+        rows("a.csv", name);
+        assertThatThrownBy(this::load).hasMessageContainingAll(name, "unfinished");
+    }
+
+    @Test
+    void takesATemporaryFileThatIsNamedByItself() throws IOException {
+        rows("a.tmp", "b.csv._COPYING_");
+        assertThat(Loaded.from(keyedBy("id"), written.getFirst()).rows()).containsOnlyKeys("0");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written.getLast())).hasMessageContaining("unfinished");
+    }
+
+    @Test
+    void refusesAnEmptyParquetFile() throws IOException {
+        rows("a.csv");
+        write("b.parquet", "");
+        assertThatThrownBy(this::load).hasMessageContainingAll("b.parquet", "unfinished");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a-00000-of-00004.csv a-00001-of-00004.csv a-00003-of-00004.csv, 3 of 4 shards: number 2",
+        "a-00000-of-00003 a-00001-of-00003 b-00002-of-00003, 2 of 3 shards: number 2",
+        "1_of_3.csv 3_of_3.csv, 2 of 3 shards: number 2",
+        "part-00000.csv part-00001.csv part-00003.csv, 3 of 4 shards: number 2",
+        "out-000000000000.csv out-000000000002.csv, 2 of 3 shards: number 1"
+    })
+    void refusesShardsOfWhichOneIsMissing(String names, String message) throws IOException {
+        rows(names.split(" "));
+        assertThatThrownBy(this::load).hasMessageContainingAll(message, "--confirm");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a-0-of-2.csv a-1-of-2.csv b-1-of-2.csv b-2-of-2.csv",
+                "day=1/part-00000.csv day=1/part-00007.csv",
+                "sales-202603041200.csv sales-202603051200.csv sales.csv.20260304",
+                "part-1767225600.csv part-1767312000.csv"
+            })
+    void takesFilesThatAreAllThere(String names) throws IOException {
+        rows(names.split(" "));
+        assertThat(load().rows()).hasSameSizeAs(written);
+        assertThat(load().warnings()).isEmpty();
+    }
+
+    @Test
+    void countsShardsThatAShellHasListed() throws IOException {
+        rows("a-0-of-3.csv", "a-2-of-3.csv");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written, null, null))
+                .hasMessageContaining("2 of 3");
+    }
+
+    @Test
+    void aFinishedJobMaySkipEmptyPartsUnlessItsChecksumsTellOtherwise() throws IOException {
+        rows("part-00000.csv", "part-00002.csv");
+        write("_SUCCESS", "");
+        write(".part-00000.csv.crc", "x".repeat(12));
+        assertThat(load().warnings()).singleElement().asString().contains("number 1 is missing");
+
+        write(".part-00001.csv.crc", "x".repeat(16));
+        assertThatThrownBy(this::load).hasMessageContaining("lacks part-00001.csv");
+        rows("part-00001.csv");
+        assertThatThrownBy(this::load).hasMessageContaining("only the start of part-00001.csv");
+    }
+
+    @Test
+    void readsOnlyWhatDatabricksCommitted() throws IOException {
+        rows("p-tid-1-old.csv", "p-tid-2-new.csv", "p-tid-2-failed.csv", "p-tid-0-kept.csv");
+        write("_started_2", "");
+        assertThatThrownBy(this::load).hasMessageContainingAll("_committed_2", "has not finished");
+
+        write("_committed_2", "{\"added\":[\"p-tid-2-new.csv\"],\"removed\":[\"p-tid-1-old.csv\"]}");
+        assertThat(load().rows()).containsOnlyKeys("1", "3");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written, null, null))
+                .hasMessageContainingAll("p-tid-1-old.csv", "uncommitted");
+
+        Files.delete(written.get(1));
+        assertThatThrownBy(this::load).hasMessageContaining("lacks p-tid-2-new.csv");
+    }
+
+    @Test
+    void noticesFilesThatGrowOrArriveWhileItReads() throws IOException {
+        rows("a.csv");
+        for (String changed : List.of("a.csv", "b.csv")) {
+            try (InputFiles files = InputFiles.find(List.of(dir))) {
+                files.requireUnchanged();
+                write(changed, "id\n10\n11\n");
+                assertThatThrownBy(files::requireUnchanged).hasMessageContainingAll(changed, "changed while");
+            }
+        }
+    }
+
+    @Test
+    void refusesALinkBackIntoTheFolder() throws IOException {
+        Files.createSymbolicLink(dir.resolve("again"), dir);
+        assertThatThrownBy(this::load).hasMessageContainingAll("again", "link");
+    }
+
+    @Test
+    void pointsFromARemotePathToSpark() {
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("s3://bucket/night")))
+                .hasMessageContainingAll("s3://bucket/night", "Spark");
+    }
+
+    private Loaded load() {
+        return Loaded.from(keyedBy("id"), dir);
+    }
+
+    private void rows(String... names) throws IOException {
+        for (String name : names) {
+            written.add(write(name, "id,v\n" + written.size() + ",x\n"));
+        }
+    }
+
+    private Path write(String name, String text) throws IOException {
+        Files.createDirectories(dir.resolve(name).getParent());
+        return Files.writeString(dir.resolve(name), text);
+    }
+}

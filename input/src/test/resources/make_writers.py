@@ -1,0 +1,59 @@
+"""Writes the files in writers/, with pandas, PyArrow, Polars and DuckDB."""
+
+import datetime as dt
+import json
+from pathlib import Path
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+OUT = Path(__file__).parent / "writers"
+WAIT = dt.timedelta(seconds=90)
+OUT.mkdir(exist_ok=True)
+
+
+def arrow(name: str, **columns: pa.Array) -> None:
+    pq.write_table(pa.table({"id": [1], **columns}), OUT / f"{name}.parquet")
+
+
+pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype="timedelta64[ns]")}).to_parquet(OUT / "wait-pandas.parquet")
+pl.DataFrame({"id": [1], "wait": [WAIT]}).write_parquet(OUT / "wait-polars.parquet")
+duckdb.sql(f"copy (select 1::bigint id, interval 90 second wait) to '{OUT}/wait-duckdb.parquet'")
+arrow("wait-seconds", wait=pa.array([WAIT], pa.duration("s")))
+nested = pa.struct([("n", pa.int64()), ("waits", pa.map_(pa.string(), pa.list_(pa.duration("ms"))))])
+arrow("wait-nested", trip=pa.array([{"n": 90, "waits": [("a", [WAIT])]}], nested))
+duckdb.sql(f"copy (select 1 id, interval 1 month wait) to '{OUT}/months.parquet'")
+pd.DataFrame({"id": [1], "month": [pd.Period("2026-03")]}).to_parquet(OUT / "period.parquet")
+
+# The numbers and the metadata that Spark would write.
+fields = [{"name": "id", "type": "long"}, {"name": "wait", "type": "interval day to second"}]
+with pq.ParquetWriter(
+    OUT / "wait-spark.parquet", pa.schema({"id": pa.int64(), "wait": pa.int64()}), store_schema=False
+) as spark:
+    spark.write_table(pa.table({"id": [1], "wait": [90_000_000]}))
+    spark.add_key_value_metadata(
+        {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": fields})}
+    )
+
+arrow("filled", tags=pa.array([["a"]]), seen=pa.array([dt.datetime(2026, 1, 1)]))
+arrow("unfilled", tags=pa.array([[]]), seen=pa.array([None]))
+
+pd.DataFrame({"v": [0.5, 0.25]}, index=pd.RangeIndex(10, 4, -3, name="id")).to_parquet(OUT / "range-index.parquet")
+pd.DataFrame({"id": [10, 7], "v": [0.5, 0.25]}, index=[5, 2]).to_parquet(OUT / "unnamed-index.parquet")
+
+pq.write_table(pa.table({"id": [1], "v": ["x"]}), OUT / "brotli.parquet", compression="brotli")
+
+# A few KB that hold 1.2 GB.
+ids = list(range(4000))
+pages = pa.DictionaryArray.from_arrays([int(i >= 1000) for i in ids], ["", "x" * 400_000])
+pq.write_table(
+    pa.table({"id": ids, "page": pages}),
+    OUT / "dictionary.parquet",
+    compression="zstd",
+    use_dictionary=["page"],
+    column_encoding={"id": "DELTA_BINARY_PACKED"},
+    store_schema=False,
+)
