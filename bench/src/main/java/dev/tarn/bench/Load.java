@@ -8,7 +8,6 @@ import dev.tarn.bench.Workload.Step;
 import dev.tarn.local.Poll;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -191,9 +190,12 @@ public final class Load {
             window.countUnanswered(window.failedReads);
             return;
         }
+        Window.recordSince(window.lateMicros, dueNanos);
         long[] numbers = picker.pickBatch();
         List<byte[]> keys = new ArrayList<>(numbers.length);
-        Arrays.stream(numbers).forEach(number -> keys.add(Corpus.key(number)));
+        for (long number : numbers) {
+            keys.add(Corpus.key(number));
+        }
         readsInFlight.incrementAndGet();
         reader.read(keys).whenComplete((answer, failure) -> {
             if (failure != null) {

@@ -16,6 +16,7 @@ final class Window {
     static final long WORST_MICROS = 60_000_000;
 
     final Histogram readMicros = histogram();
+    final Histogram lateMicros = histogram();
     final Histogram saveMicros = histogram();
     final Histogram readableMicros = histogram();
     final LongAdder keys = new LongAdder();
@@ -115,6 +116,7 @@ final class Window {
                 millisAt(readMicros, 50),
                 millisAt(readMicros, 99),
                 millisAt(readMicros, 99.9),
+                millisAt(lateMicros, 99),
                 failedReads.sum(),
                 wrongReads.sum(),
                 maxLagMs.get(),

@@ -127,7 +127,7 @@ public final class ColdReads {
             return window;
         });
         if (peak) {
-            step("Zipf 0.99, peak", () -> new RateSearch(skewed, target, progress).peak(4 * READS_PER_SECOND));
+            step("Zipf 0.99, peak", () -> peak(skewed, target));
         }
         return steps;
     }
@@ -203,5 +203,15 @@ public final class ColdReads {
             }
         }
         throw new TarnException(ErrorCode.INVALID, cgroup + " is not a cgroup with a memory limit of up to 64 GiB");
+    }
+
+    private WindowReport peak(Workload workload, TarnTarget target) {
+        RateSearch search = new RateSearch(4 * READS_PER_SECOND, (rate, length) -> {
+            Load load = new Load(workload.at(rate, length.seconds), target, Duration.ofMillis(200));
+            Trial trial = new Trial(load.run(List.of(), _ -> {}), 0, 0, true);
+            progress.accept(trial.line(1));
+            return trial;
+        });
+        return search.peak().worst();
     }
 }

@@ -20,11 +20,12 @@ import java.util.stream.Stream;
 /**
  * Which CPUs do what. Both stores get the same ones.
  *
- * @param support for Tarn's log, controllers and other regions; idle while Valkey runs
+ * @param support for Tarn's log, controllers and other regions, and for the store whose turn it isn't
  */
 public record Cores(List<Integer> servers, List<Integer> support, List<Integer> load) {
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final int MAX_SUPPORT = 4;
+    private static final int BACKGROUND_SHARE = 6;
 
     /** The CPUs that this process may use. */
     public static List<Integer> allowed() {
@@ -76,6 +77,15 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
 
     public static String list(List<Integer> cpus) {
         return cpus.stream().map(String::valueOf).collect(joining(","));
+    }
+
+    /** The part of the load's CPUs that is for everything but reads. */
+    List<Integer> background() {
+        return load.subList(0, Math.ceilDiv(load.size(), BACKGROUND_SHARE));
+    }
+
+    List<Integer> readers() {
+        return load.subList(load.size() > 1 ? background().size() : 0, load.size());
     }
 
     /** All but the servers'. */

@@ -1,144 +1,156 @@
 package dev.tarn.bench.peers;
 
-import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Corpus;
-import dev.tarn.bench.Cpu;
-import dev.tarn.bench.Target;
-import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
-import dev.tarn.bench.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Measures Tarn and then Valkey on the same cores, with the same data and the same driver. */
+/** Measures Tarn and Valkey in turns, on the same cores, with the same data and the same driver. */
 public final class Peers {
-    private static final int MAX_CLIENTS_PER_SERVER = 6;
+    private static final int MAX_CLIENTS_PER_SERVER = 8;
     /** A rough cost of a read, from which the search starts at a rate well under any store's peak. */
     private static final double MESSAGE_NANOS = 30_000;
 
-    private static final double KEY_NANOS = 1500;
+    private static final double KEY_NANOS = 1200;
     private static final double BYTE_NANOS = 0.7;
 
     private final Shape shape;
-    private final Workload workload;
+    private final long seed;
     private final Cores cores;
     private final Consumer<String> progress;
+    private final Closer stores;
 
     /**
      * One comparison of Tarn with a peer.
      *
      * @param tarn keys a second per server core, at the highest rate that held
      * @param tarnWithSupport the same with the cores that the log and the region's controller used counted too
+     * @param tarnPeak the worst window at that rate
+     * @param spoiled whether the host or the load generator set the limit of either store
      */
     public record Result(
-            String name, long tarn, long valkey, long tarnWithSupport, WindowReport tarnPeak, WindowReport valkeyPeak) {
-        public static final String HEADING = "shape                 Tarn     Valkey ratio  with log and controller"
-                + "  client ns/key: Tarn Valkey\n";
+            String name,
+            long tarn,
+            long valkey,
+            long tarnWithSupport,
+            WindowReport tarnPeak,
+            WindowReport valkeyPeak,
+            boolean spoiled) {
+        public static final String HEADING =
+                "shape                           Tarn     Valkey ratio  with log and controller"
+                        + "  client ns/key: Tarn Valkey\n";
 
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-15s %,10d %,10d %5.2f %,24d %20d %6d",
+                    "%-25s %,10d %,10d %5.2f %,24d %20d %6d%s",
                     name,
                     tarn,
                     valkey,
                     (double) tarn / valkey,
                     tarnWithSupport,
                     tarnPeak.clientNanosPerKey(),
-                    valkeyPeak.clientNanosPerKey());
+                    valkeyPeak.clientNanosPerKey(),
+                    spoiled ? "  void: the host or the generator set a limit" : "");
         }
     }
 
-    private record Peak(WindowReport window, double supportCores) {}
+    private record Entry(Shape shape, RateSearch search) {}
 
-    private Peers(Shape shape, long seed, Cores cores, Consumer<String> progress) {
+    private Peers(Shape shape, long seed, Cores cores, Consumer<String> progress, Closer stores) {
         this.shape = shape;
-        this.workload = shape.workload(seed);
+        this.seed = seed;
         this.cores = cores;
         this.progress = progress;
+        this.stores = stores;
     }
 
-    public static boolean fitsThisMachine(Shape shape) throws IOException {
+    public static boolean fitsThisMachine(Shape shape) {
         return Cores.allowed().size() >= Cores.neededFor(shape.servers());
     }
 
     public static List<Result> compare(Shape shape, long seed, Path valkeyServer, Consumer<String> progress)
-            throws IOException, InterruptedException {
+            throws IOException {
         List<Integer> all = Cores.allowed();
-        Peers peers = new Peers(shape, seed, Cores.divide(all, shape.servers()), progress);
         Path dir = Files.createTempDirectory("tarn-peers-");
-        try {
-            Cores.pinThisProcess(peers.cores.load());
-            WindowReport valkey = peers.measureValkey(valkeyServer, dir);
-            Peak tarn = peers.measureTarn(dir);
-            List<Result> results = Lists.newArrayList(peers.result(tarn, valkey));
-            if (shape.scores()) {
-                Peers apart = new Peers(shape.embeddingsAlone(), seed, peers.cores, progress);
-                results.add(apart.result(tarn, apart.measureValkey(valkeyServer, dir)));
-            }
-            return results;
+        try (Closer stores = Closer.create()) {
+            Cores cores = Cores.divide(all, shape.servers());
+            Cores.pinThisProcess(cores.load());
+            progress.accept(shape.name());
+            return new Peers(shape, seed, cores, progress, stores).compare(valkeyServer, dir);
         } finally {
             Cores.pinThisProcess(all);
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private Result result(Peak tarn, WindowReport valkey) {
-        long keysPerSecond = tarn.window().keysPerSecond();
+    private List<Result> compare(Path valkeyServer, Path dir) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        entries.add(tarn(dir.resolve("tarn")));
+        entries.add(
+                shape.has(Shape.Trait.AGAINST_ITSELF) ? tarn(dir.resolve("twin")) : valkey(shape, valkeyServer, dir));
+        if (shape.has(Shape.Trait.SCORES)) {
+            entries.add(valkey(shape.embeddingsAlone(), valkeyServer, dir));
+        }
+        // The collector, the writers and the pusher keep off the readers' cores.
+        Cores.pinThisProcess(cores.background());
+        while (entries.stream().anyMatch(entry -> !entry.search.done())) {
+            entries.stream().map(Entry::search).filter(search -> !search.done()).forEach(RateSearch::runNext);
+        }
+        return entries.stream()
+                .skip(1)
+                .map(peer -> result(entries.getFirst().search, peer))
+                .toList();
+    }
+
+    private Entry tarn(Path dir) {
+        Contender tarn = new TarnContender(shape, shape.workload(seed), cores, clients(), dir);
+        stores.register(tarn::close);
+        return enter(shape, tarn);
+    }
+
+    private Entry valkey(Shape layout, Path server, Path dir) throws IOException {
+        ValkeyTarget valkey = new ValkeyTarget(clients(), new Corpus(layout.workload(seed)), layout.valueBytes());
+        stores.register(valkey::close);
+        valkey.start(server, cores.servers(), dir);
+        valkey.reload(Double.POSITIVE_INFINITY);
+        return enter(layout, valkey);
+    }
+
+    private Entry enter(Shape layout, Contender store) {
+        Trials trials = new Trials(store, layout, layout.workload(seed), cores, progress);
+        return new Entry(layout, new RateSearch(startRate(layout), trials::run));
+    }
+
+    private Result result(RateSearch tarn, Entry peer) {
+        Trial ours = tarn.peak();
+        WindowReport theirs = peer.search.peak().worst();
+        long keysPerSecond = ours.worst().keysPerSecond();
         return new Result(
-                shape.name(),
+                peer.shape.name(),
                 keysPerSecond / shape.servers(),
-                valkey.keysPerSecond() / shape.servers(),
-                Math.round(keysPerSecond / (shape.servers() + tarn.supportCores())),
-                tarn.window(),
-                valkey);
-    }
-
-    private Target fill(TarnTarget target) {
-        if (shape.scores()) {
-            return new ScoreTarget(target, workload);
-        }
-        target.create(workload.partitions());
-        target.push(new Corpus(workload), 1);
-        return target;
-    }
-
-    private Peak measureTarn(Path dir) {
-        progress.accept(shape.name() + " on Tarn");
-        try (PinnedCluster cluster = new PinnedCluster(dir, cores);
-                TarnTarget target = cluster.startWithClients(clients())) {
-            Target filled = fill(target);
-            cluster.readyForReads();
-            long startNanos = System.nanoTime();
-            long cpuBefore = Cpu.nanosOf(cluster.support());
-            WindowReport peak = new RateSearch(workload, filled, progress).peak(startRate());
-            return new Peak(
-                    peak, (Cpu.nanosOf(cluster.support()) - cpuBefore) / (double) (System.nanoTime() - startNanos));
-        }
-    }
-
-    private WindowReport measureValkey(Path server, Path dir) throws IOException {
-        progress.accept(shape.name() + " on Valkey");
-        try (ValkeyTarget target = new ValkeyTarget(clients())) {
-            target.start(server, cores.servers(), dir);
-            target.load(new Corpus(workload));
-            return new RateSearch(workload, target, progress).peak(startRate());
-        }
+                theirs.keysPerSecond() / shape.servers(),
+                Math.round(keysPerSecond / (shape.servers() + ours.supportCores())),
+                ours.worst(),
+                theirs,
+                tarn.limitedByVoids() || peer.search.limitedByVoids());
     }
 
     private int clients() {
-        return Math.clamp(cores.load().size() * 2L / 3, 1, MAX_CLIENTS_PER_SERVER * shape.servers());
+        return Math.min(cores.readers().size(), MAX_CLIENTS_PER_SERVER * shape.servers());
     }
 
-    private double startRate() {
-        double readNanos =
-                MESSAGE_NANOS * shape.servers() + shape.batchKeys() * (KEY_NANOS + shape.valueBytes() * BYTE_NANOS);
-        return Math.min(shape.servers(), cores.load().size() / 4.0) * 1e9 / readNanos;
+    private double startRate(Shape layout) {
+        double readNanos = MESSAGE_NANOS * Math.ceilDiv(layout.servers(), ValkeyTarget.COPIES)
+                + layout.batchKeys() * (KEY_NANOS + layout.valueBytes() * BYTE_NANOS);
+        return Math.min(layout.servers(), cores.readers().size() / 2.0) * 1e9 / readNanos;
     }
 }

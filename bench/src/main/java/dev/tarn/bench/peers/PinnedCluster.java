@@ -63,15 +63,21 @@ final class PinnedCluster implements AutoCloseable {
                 || (node.role() == Role.CONTROLLER && node.region().equals(REGION)));
     }
 
-    /**
-     * Call once the data is loaded. Stopping the other regions' servers keeps a hedged read from being served by a core
-     * that isn't counted. The log keeps its three regions, and makes way for the load generator.
-     */
-    void readyForReads() {
-        cluster.kill(cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node)));
-        for (LocalNode node : cluster.nodes(node -> node.role() != Role.SERVER)) {
-            Cores.pin(node.process().orElseThrow(), cores.support());
+    List<LocalNode> remoteServers() {
+        return cluster.nodes(node -> node.role() == Role.SERVER && !isMeasured(node));
+    }
+
+    /** Call once the data is loaded. All but the measured servers leave the load generator's cores. */
+    void makeWayForLoad() {
+        for (LocalNode node : cluster.nodes(node -> !isMeasured(node))) {
+            node.process().ifPresent(process -> Cores.pin(process, cores.support()));
         }
+    }
+
+    /** The same, and stops the other regions' servers, so that no hedge is served by a core that isn't counted. */
+    void readyForReads() {
+        cluster.kill(remoteServers());
+        makeWayForLoad();
     }
 
     @Override

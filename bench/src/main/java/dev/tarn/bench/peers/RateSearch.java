@@ -1,96 +1,117 @@
 package dev.tarn.bench.peers;
 
 import dev.tarn.bench.Load;
-import dev.tarn.bench.Target;
-import dev.tarn.bench.WindowReport;
-import dev.tarn.bench.Workload;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import java.time.Duration;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the highest rate at which a store holds p99 under 5 ms, with no failed read, for a whole window. */
+/**
+ * Finds the highest rate that holds, one trial at a time, so that two stores can take turns. It warms the store up,
+ * comes near with short trials, and ends with whole ones, which alone count. A rate has failed once it has failed twice;
+ * a void trial is no failure, unless they keep coming.
+ */
 final class RateSearch {
-    private static final double P99_LIMIT_MS = 5;
-    private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final int WARMUP_SECONDS = 7;
-    private static final int TRIAL_SECONDS = 2;
-    private static final int CHANCES = 3;
-    private static final int OVERLOADS = 2;
-    private static final double GROWTH = 1.5;
-    private static final double PRECISION = 1.07;
-    private static final double STEP_DOWN = 0.93;
-    private static final int MAX_STEPS_DOWN = 16;
+    private static final double PRECISION = 1.06;
+    private static final int WARMUP_TRIALS = 4;
+    private static final int FAILURES = 2;
+    private static final int VOIDS = 3;
+    private static final double SHORT_STEP = 1.5;
+    private static final double WHOLE_STEP = 1.12;
+    private static final double LOWEST_SHARE = 0.1;
 
-    private final Workload workload;
-    private final Target target;
-    private final Consumer<String> progress;
+    enum Length {
+        WARMUP(4),
+        SHORT(2),
+        WHOLE(Load.WINDOW_SECONDS);
 
-    RateSearch(Workload workload, Target target, Consumer<String> progress) {
-        this.workload = workload;
-        this.target = target;
-        this.progress = progress;
+        final int seconds;
+
+        Length(int seconds) {
+            this.seconds = seconds;
+        }
     }
+
+    private final BiFunction<Double, Length, Trial> trials;
+    private final double startRate;
+    private Length length = Length.WARMUP;
+    private double rate;
+    private double step = SHORT_STEP;
+    private double highestHeld;
+    private double lowestFailed = Double.POSITIVE_INFINITY;
+    private int tries;
+    private int failures;
+    private boolean limitedByVoids;
+    private @Nullable Trial best;
 
     /** Starts from a rate, in reads a second, that any store should hold. */
-    WindowReport peak(double startRate) {
-        progress.accept(WindowReport.HEADING);
+    RateSearch(double startRate, BiFunction<Double, Length, Trial> trials) {
+        this.trials = trials;
+        this.startRate = startRate;
         // Gently, since a server's compiler shares its one core.
-        double good = startRate / 4;
-        for (double rate = good; rate <= startRate * 2; rate *= 2) {
-            if (holds(trial(rate, WARMUP_SECONDS))) {
-                good = rate;
-            }
-        }
-        while (holdsOnce(good * GROWTH)) {
-            good *= GROWTH;
-        }
-        for (double bad = good * GROWTH; bad / good > PRECISION; ) {
-            double middle = Math.sqrt(good * bad);
-            if (holdsOnce(middle)) {
-                good = middle;
-            } else {
-                bad = middle;
-            }
-        }
-        // Short trials only steer the search. The result is a whole window that held.
-        for (int step = 0; step < MAX_STEPS_DOWN; step++, good *= STEP_DOWN) {
-            WindowReport window = trial(good, Load.WINDOW_SECONDS);
-            if (holds(window)) {
-                return window;
-            }
-        }
-        throw new TarnException(ErrorCode.UNAVAILABLE, "No rate held p99 under 5 ms. Is the machine busy?");
+        rate = startRate / (1 << (WARMUP_TRIALS - 1));
     }
 
-    /** Further chances keep a hiccup of the machine from ending the search early. */
-    private boolean holdsOnce(double rate) {
-        int overloads = 0;
-        for (int chance = 0; chance < CHANCES; chance++) {
-            WindowReport window = trial(rate, TRIAL_SECONDS);
-            if (holds(window)) {
-                return true;
-            }
-            if (window.p50Ms() >= P99_LIMIT_MS && ++overloads == OVERLOADS) {
-                return false;
-            }
-        }
-        return false;
+    boolean done() {
+        return length == Length.WHOLE && isNarrow();
     }
 
-    private WindowReport trial(double rate, int seconds) {
-        WindowReport window = new Load(workload.at(rate, seconds), target, PATIENCE)
-                .run(List.of(), _ -> {})
-                .getFirst();
-        progress.accept(window.line());
-        if (window.wrongReads() > 0) {
-            throw new TarnException(ErrorCode.CORRUPT, window.wrongReads() + " reads gave a wrong answer");
+    /** The whole trial at the highest rate that held. */
+    Trial peak() {
+        while (!done() || best == null) {
+            runNext();
         }
-        return window;
+        return best;
     }
 
-    private static boolean holds(WindowReport window) {
-        return window.p99Ms() < P99_LIMIT_MS && window.failedReads() + window.failedWrites() == 0;
+    /** Whether the next higher rate gave only void trials, so that the store may be faster than its peak says. */
+    boolean limitedByVoids() {
+        return limitedByVoids;
+    }
+
+    void runNext() {
+        Trial trial = trials.apply(rate, length);
+        if (trial.windows().stream().anyMatch(window -> window.wrongReads() > 0)) {
+            throw new TarnException(ErrorCode.CORRUPT, "A read gave a wrong answer");
+        }
+        if (length == Length.WARMUP) {
+            length = rate < startRate ? Length.WARMUP : Length.SHORT;
+            rate *= length == Length.WARMUP ? 2 : 1;
+        } else if (trial.held()) {
+            highestHeld = rate;
+            best = length == Length.WHOLE ? trial : null;
+            chooseRate();
+        } else {
+            failures += trial.isVoid() ? 0 : 1;
+            if (++tries == VOIDS || failures == FAILURES) {
+                lowestFailed = rate;
+                limitedByVoids = failures == 0;
+                chooseRate();
+            }
+        }
+    }
+
+    private boolean isNarrow() {
+        return highestHeld * PRECISION >= lowestFailed;
+    }
+
+    private void chooseRate() {
+        tries = 0;
+        failures = 0;
+        if (length == Length.SHORT && isNarrow()) {
+            length = Length.WHOLE;
+            step = WHOLE_STEP;
+            rate = highestHeld / PRECISION;
+            highestHeld = 0;
+            lowestFailed = Double.POSITIVE_INFINITY;
+        } else if (highestHeld == 0) {
+            rate /= step;
+            step *= WHOLE_STEP;
+        } else {
+            rate = Double.isFinite(lowestFailed) ? Math.sqrt(highestHeld * lowestFailed) : rate * step;
+        }
+        if (rate < startRate * LOWEST_SHARE) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "No rate held p99 under 5 ms. Is the machine busy?");
+        }
     }
 }

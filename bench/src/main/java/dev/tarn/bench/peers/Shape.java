@@ -5,39 +5,63 @@ import dev.tarn.bench.Workload;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** One comparison: so many one-core servers, read so many keys at a time. */
-public record Shape(String name, int servers, int batchKeys, int valueBytes, int keys) {
+public record Shape(String name, int servers, int batchKeys, int valueBytes, int keys, Set<Trait> traits) {
     public static final List<Shape> ALL = List.of(
-            new Shape("100x256B", 1, 100, 256, 2_000_000),
-            new Shape("100x1KB", 1, 100, 1024, 1_000_000),
-            new Shape("cluster-100x1KB", 12, 100, 1024, 1_000_000),
-            new Shape("1x1KB", 1, 1, 1024, 1_000_000),
-            new Shape("10x15KB", 1, 10, 15 * 1024, 100_000),
-            new Shape("score-100x15KB", 1, 100, 15 * 1024, 100_000));
+            mainJob("main-job", Trait.RELOADS),
+            mainJob("main-job-defaults", Trait.RELOADS, Trait.CLIENT_DEFAULTS),
+            mainJob("main-job-defaults-zipf0.8", Trait.RELOADS, Trait.CLIENT_DEFAULTS, Trait.LESS_SKEW),
+            new Shape("100x256B", 1, 100, 256, 2_000_000, Set.of()),
+            new Shape("100x1KB", 1, 100, 1024, 1_000_000, Set.of()),
+            new Shape("cluster-100x1KB", 12, 100, 1024, 1_000_000, Set.of()),
+            new Shape("1x1KB", 1, 1, 1024, 1_000_000, Set.of()),
+            new Shape("10x15KB", 1, 10, 15 * 1024, 100_000, Set.of()),
+            new Shape("score-100x15KB", 1, 100, 15 * 1024, 100_000, Set.of(Trait.SCORES)));
 
-    private static final double SKEW = 0.99;
+    /** These run only when they are named. */
+    private static final List<Shape> OTHERS = List.of(mainJob("no-push"), mainJob("self-check", Trait.AGAINST_ITSELF));
+
     private static final int SESSION_READS = 100;
     private static final int WRITES_PER_SECOND = 1000;
 
+    public enum Trait {
+        /** Every row is replaced during the run: by a push and a swap in Tarn, and by writes in Valkey. */
+        RELOADS,
+        /** Tarn's client keeps hot values, and servers confirm them. Otherwise every value is sent. */
+        CLIENT_DEFAULTS,
+        /** Zipf 0.8 in place of 0.99. */
+        LESS_SKEW,
+        /** Tarn's servers score an embedding in each value, while Valkey's return the values. */
+        SCORES,
+        /** A second Tarn stands in for Valkey, to show the instrument's own error. */
+        AGAINST_ITSELF
+    }
+
+    private static Shape mainJob(String name, Trait... traits) {
+        return new Shape(name, 6, 100, 1024, 1_000_000, Set.of(traits));
+    }
+
     public static Shape named(String name) {
-        return ALL.stream()
+        List<Shape> known = Stream.concat(ALL.stream(), OTHERS.stream()).toList();
+        return known.stream()
                 .filter(shape -> shape.name.equals(name))
                 .findFirst()
                 .orElseThrow(() -> new TarnException(
                         ErrorCode.INVALID,
                         "There is no shape " + name + "; the shapes are "
-                                + ALL.stream().map(Shape::name).toList()));
+                                + known.stream().map(Shape::name).toList()));
     }
 
-    /** Whether Tarn's servers score an embedding in each value, while Valkey's return the values. */
-    boolean scores() {
-        return name.startsWith("score-");
+    boolean has(Trait trait) {
+        return traits.contains(trait);
     }
 
     /** Valkey's best layout for scoring: each embedding under a key of its own. */
     Shape embeddingsAlone() {
-        return new Shape("score-100x1KB", servers, batchKeys, ScoreTarget.DIMENSIONS * Float.BYTES, keys);
+        return new Shape("score-100x1KB", servers, batchKeys, ScoreTarget.DIMENSIONS * Float.BYTES, keys, Set.of());
     }
 
     Workload workload(long seed) {
@@ -47,7 +71,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 0,
                 Spread.exactly(valueBytes),
                 Spread.exactly(batchKeys),
-                SKEW,
+                has(Trait.LESS_SKEW) ? 0.8 : 0.99,
                 0,
                 SESSION_READS,
                 0,

@@ -19,25 +19,34 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A pipelined connection that knows MGET and MSET alone. It stands in for a general client, whose cost per value would
+ * A pipelined connection that knows MGET, MSET and WAIT alone. It stands in for a general client, whose cost per value would
  * make the load generator Valkey's limit. Like Tarn's, it sends the commands that are waiting in one write.
  */
 final class ValkeyConnection extends ByteToMessageDecoder {
     private static final byte[] MGET = "MGET".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MSET = "MSET".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] WAIT = "WAIT".getBytes(StandardCharsets.US_ASCII);
+    /** Valkey writes this much to a client in one turn. Asked for more, it piles replies up, and collapses under load. */
+    private static final int MAX_AWAITED_BYTES = 64 << 10;
+
     private static final short CRLF = '\r' << 8 | '\n';
 
     private final Queue<Command> outbox = new ConcurrentLinkedQueue<>();
     private final Queue<Command> awaited = new ArrayDeque<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
+    private final AtomicInteger unanswered = new AtomicInteger();
     private final Channel channel;
+    private final int valueBytes;
+    private long awaitedBytes;
     private int valuesRead;
 
     private record Command(byte[] name, List<byte[]> arguments, byte[][] values, CompletableFuture<byte[][]> reply) {}
 
-    ValkeyConnection(EventLoop loop, int port) {
+    ValkeyConnection(EventLoop loop, int port, int valueBytes) {
+        this.valueBytes = valueBytes;
         channel = new Bootstrap()
                 .group(loop)
                 .channel(Sockets.clientChannel())
@@ -56,7 +65,18 @@ final class ValkeyConnection extends ByteToMessageDecoder {
         return send(new Command(MSET, keysAndValues, new byte[0][], new CompletableFuture<>()));
     }
 
+    /** Completes once so many replicas have all that this connection has written. */
+    CompletableFuture<?> awaitReplicas(int replicas) {
+        List<byte[]> withoutTimeout = List.of(new byte[] {(byte) ('0' + replicas)}, new byte[] {'0'});
+        return send(new Command(WAIT, withoutTimeout, new byte[0][], new CompletableFuture<>()));
+    }
+
+    int unanswered() {
+        return unanswered.get();
+    }
+
     private CompletableFuture<byte[][]> send(Command command) {
+        unanswered.incrementAndGet();
         outbox.add(command);
         if (flushScheduled.compareAndSet(false, true)) {
             channel.eventLoop().execute(this::flush);
@@ -66,14 +86,34 @@ final class ValkeyConnection extends ByteToMessageDecoder {
 
     private void flush() {
         flushScheduled.set(false);
+        if (!hasRoomForNext()) {
+            return;
+        }
         ByteBuf out = channel.alloc().directBuffer(4096);
-        for (Command command = outbox.poll(); command != null; command = outbox.poll()) {
+        while (hasRoomForNext()) {
+            Command command = outbox.remove();
+            awaitedBytes += replyBytes(command);
             writeCount(out.writeByte('*'), command.arguments().size() + 1);
             writeString(out, command.name());
             command.arguments().forEach(argument -> writeString(out, argument));
             awaited.add(command);
         }
         channel.writeAndFlush(out, channel.voidPromise());
+    }
+
+    private boolean hasRoomForNext() {
+        Command next = outbox.peek();
+        return next != null && (awaited.isEmpty() || awaitedBytes + replyBytes(next) <= MAX_AWAITED_BYTES);
+    }
+
+    private long replyBytes(Command command) {
+        return (long) command.values().length * valueBytes;
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        flush();
+        super.channelReadComplete(context);
     }
 
     private static void writeString(ByteBuf out, byte[] bytes) {
@@ -99,6 +139,8 @@ final class ValkeyConnection extends ByteToMessageDecoder {
             Command command = awaited.element();
             if (valuesRead == command.values().length) {
                 valuesRead = 0;
+                awaitedBytes -= replyBytes(command);
+                unanswered.decrementAndGet();
                 awaited.remove().reply().complete(command.values());
             }
         }

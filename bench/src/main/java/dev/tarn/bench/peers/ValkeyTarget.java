@@ -2,6 +2,8 @@ package dev.tarn.bench.peers;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
@@ -28,17 +30,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Tuned Valkey: one instance per core, sharded by the client. That is its best case, since a cluster's hash slots would
- * split an MGET further.
+ * Tuned Valkey: one instance per core, sharded by the client, with as many copies of a shard as Tarn keeps. That is its
+ * best case, since a cluster's hash slots would split an MGET further.
  */
-final class ValkeyTarget implements Target, AutoCloseable {
+final class ValkeyTarget implements Target, Contender {
+    static final int COPIES = 3;
+
     private static final String SETTINGS = """
             bind 127.0.0.1
             save ""
             prefetch-batch-max-size 128
             min-string-size-avoid-copy-reply 8192
             disable-thp no
+            repl-diskless-sync-delay 0
+            repl-diskless-load swapdb
+            client-output-buffer-limit replica 0 0 0
             """;
+    private static final String ALLOCATOR = "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1";
     private static final int LOAD_PIPELINE = 32;
     private static final int KEYS_PER_MSET = 100;
 
@@ -47,9 +55,13 @@ final class ValkeyTarget implements Target, AutoCloseable {
     private final List<Client> clients = new ArrayList<>();
     private final EventLoopGroup loops;
     private final int readers;
+    private final Corpus corpus;
+    private final int valueBytes;
     private final Thread killer = new Thread(() -> processes.forEach(Process::destroyForcibly));
 
-    ValkeyTarget(int readers) {
+    ValkeyTarget(int readers, Corpus corpus, int valueBytes) {
+        this.corpus = corpus;
+        this.valueBytes = valueBytes;
         loops = Sockets.eventLoops("valkey-client", readers + 1);
         Runtime.getRuntime().addShutdownHook(killer);
         this.readers = readers;
@@ -58,40 +70,78 @@ final class ValkeyTarget implements Target, AutoCloseable {
     void start(Path server, List<Integer> cpus, Path dir) throws IOException {
         for (int cpu : cpus) {
             int port = freePort();
-            Path settings = Files.writeString(dir.resolve("valkey-" + port + ".conf"), SETTINGS + "port " + port);
+            int copy = ports.size() % COPIES;
+            String source = copy == 0 ? "" : "\nreplicaof 127.0.0.1 " + ports.get(ports.size() - copy);
+            Path settings =
+                    Files.writeString(dir.resolve("valkey-" + port + ".conf"), SETTINGS + "port " + port + source);
             Path log = dir.resolve("valkey-" + port + ".log");
             ProcessBuilder builder = new ProcessBuilder("taskset", "-c", "" + cpu, "" + server, "" + settings)
                     .directory(dir.toFile())
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile());
             // Huge pages, under the names that Valkey's own jemalloc and a system one read.
-            builder.environment().put("JE_MALLOC_CONF", "thp:always,metadata_thp:always");
-            builder.environment().put("MALLOC_CONF", "thp:always,metadata_thp:always");
+            builder.environment().put("JE_MALLOC_CONF", ALLOCATOR);
+            builder.environment().put("MALLOC_CONF", ALLOCATOR);
             processes.add(builder.start());
             ports.add(port);
-            if (!Poll.until(Duration.ofSeconds(10), () -> textOf(log).contains("Ready to accept"))) {
+            String ready = copy == 0 ? "Ready to accept" : "Finished with success";
+            if (!Poll.until(Duration.ofSeconds(10), () -> textOf(log).contains(ready))) {
                 throw new TarnException(ErrorCode.UNAVAILABLE, "Valkey did not start: " + textOf(log));
             }
+            // As Tarn's servers ask for, and likewise only where it is allowed.
+            Linux.setCongestionControl(processes.getLast().toHandle(), "cubic");
         }
         Stream.generate(() -> new Client(loops.next())).limit(readers + 1L).forEach(clients::add);
     }
 
-    void load(Corpus corpus) {
+    @Override
+    public String name() {
+        return "Valkey";
+    }
+
+    @Override
+    public Target target() {
+        return this;
+    }
+
+    @Override
+    public List<ProcessHandle> servers() {
+        return processes.stream().map(Process::toHandle).toList();
+    }
+
+    /** Valkey has no versions, so the rows are the same each time: a reader would otherwise see two pushes at once. */
+    @Override
+    public void reload(double rowsPerSecond) {
+        RateLimiter pace = RateLimiter.create(rowsPerSecond / KEYS_PER_MSET);
         Queue<CompletableFuture<?>> pipeline = new ArrayDeque<>();
         for (int first = 0; first < corpus.keys(); first += KEYS_PER_MSET) {
+            pace.acquire();
             ListMultimap<Integer, byte[]> byShard = ArrayListMultimap.create();
             for (int number = first; number < Math.min(first + KEYS_PER_MSET, corpus.keys()); number++) {
                 byte[] key = Corpus.key(number);
                 byShard.putAll(shardOf(key), List.of(key, corpus.value(number, 1)));
             }
             for (int shard : byShard.keySet()) {
-                pipeline.add(clients.getLast().shards.get(shard).mset(byShard.get(shard)));
+                pipeline.add(primary(shard).mset(byShard.get(shard)));
             }
             while (pipeline.size() > LOAD_PIPELINE) {
                 pipeline.remove().join();
             }
         }
         pipeline.forEach(CompletableFuture::join);
+        for (int shard = 0; shard < shards(); shard++) {
+            primary(shard)
+                    .awaitReplicas(Math.min(COPIES, ports.size() - shard * COPIES) - 1)
+                    .join();
+        }
+    }
+
+    private ValkeyConnection primary(int shard) {
+        return clients.getLast().shards.get(shard).getFirst();
+    }
+
+    private int shards() {
+        return Math.ceilDiv(ports.size(), COPIES);
     }
 
     @Override
@@ -101,12 +151,12 @@ final class ValkeyTarget implements Target, AutoCloseable {
 
     @Override
     public CompletableFuture<?> write(byte[] key, byte[] value) {
-        return clients.getLast().shards.get(shardOf(key)).mset(List.of(key, value));
+        return primary(shardOf(key)).mset(List.of(key, value));
     }
 
     @Override
     public long serverCpuNanos() {
-        return processes.stream().map(Process::toHandle).mapToLong(Cpu::nanosOf).sum();
+        return servers().stream().mapToLong(Cpu::nanosOf).sum();
     }
 
     @Override
@@ -117,7 +167,7 @@ final class ValkeyTarget implements Target, AutoCloseable {
     }
 
     private int shardOf(byte[] key) {
-        return KeyHash.partition(KeyHash.of(key), ports.size());
+        return KeyHash.partition(KeyHash.of(key), shards());
     }
 
     private static int freePort() throws IOException {
@@ -135,17 +185,34 @@ final class ValkeyTarget implements Target, AutoCloseable {
     }
 
     private final class Client implements Reader {
-        private final List<ValkeyConnection> shards;
+        /** The copies of each, the primary first. */
+        private final List<List<ValkeyConnection>> shards;
+
+        private int turn;
 
         Client(EventLoop loop) {
-            shards =
-                    ports.stream().map(port -> new ValkeyConnection(loop, port)).toList();
+            shards = Lists.partition(
+                    ports.stream()
+                            .map(port -> new ValkeyConnection(loop, port, valueBytes))
+                            .toList(),
+                    COPIES);
+        }
+
+        /** The copy that owes this client the least; idle ones take turns. */
+        private ValkeyConnection copyOf(int shard) {
+            List<ValkeyConnection> copies = shards.get(shard);
+            ValkeyConnection best = copies.get(turn % copies.size());
+            for (int i = 1; i < copies.size(); i++) {
+                ValkeyConnection other = copies.get((turn + i) % copies.size());
+                best = other.unanswered() < best.unanswered() ? other : best;
+            }
+            return best;
         }
 
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
-            CompletableFuture<byte[][]> values =
-                    shards.size() == 1 ? shards.getFirst().mget(keys) : scatter(keys);
+            turn = (turn + 1) % COPIES;
+            CompletableFuture<byte[][]> values = shards.size() == 1 ? copyOf(0).mget(keys) : scatter(keys);
             return values.thenApply(found -> new Answer(Arrays.asList(found), 1, 0));
         }
 
@@ -162,7 +229,7 @@ final class ValkeyTarget implements Target, AutoCloseable {
                 replies.add(
                         parts.get(shard).isEmpty()
                                 ? CompletableFuture.completedFuture(new byte[0][])
-                                : shards.get(shard).mget(parts.get(shard)));
+                                : copyOf(shard).mget(parts.get(shard)));
             }
             return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                     .thenApply(_ -> {

@@ -1,0 +1,87 @@
+package dev.tarn.bench.peers;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a fair comparison needs from the kernel, and Java doesn't offer. */
+final class Linux {
+    // The same on all architectures.
+    private static final long PIDFD_OPEN = 434;
+    private static final long PIDFD_GETFD = 438;
+    private static final long IPPROTO_TCP = 6;
+    private static final long TCP_CONGESTION = 13;
+    private static final int STEAL_COLUMN = 8;
+    private static final double TICKS_PER_SECOND = 100;
+
+    private Linux() {}
+
+    /** Threads that it starts later inherit this. */
+    static void pinThisThread(List<Integer> cpus) {
+        BitSet mask = new BitSet();
+        cpus.forEach(mask::set);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment words = arena.allocateFrom(JAVA_LONG, mask.toLongArray());
+            if (call("sched_setaffinity", 0, words.byteSize(), words.address(), 0, 0) != 0) {
+                throw new IllegalStateException("Can't pin a thread to CPUs " + cpus);
+            }
+        }
+    }
+
+    /** Gives a child's sockets a congestion control, which those that it accepts later inherit. False if refused. */
+    static boolean setCongestionControl(ProcessHandle child, String name) throws IOException {
+        int process = call("syscall", PIDFD_OPEN, child.pid(), 0, 0, 0);
+        boolean set = false;
+        try (Arena arena = Arena.ofConfined();
+                Stream<Path> descriptors = Files.list(Path.of("/proc/" + child.pid() + "/fd"))) {
+            long text = arena.allocateFrom(name).address();
+            for (Path descriptor : descriptors.toList()) {
+                int copy = call("syscall", PIDFD_GETFD, process, Long.parseLong("" + descriptor.getFileName()), 0, 0);
+                set |= call("setsockopt", copy, IPPROTO_TCP, TCP_CONGESTION, text, name.length()) == 0;
+                call("close", copy, 0, 0, 0, 0);
+            }
+        } finally {
+            call("close", process, 0, 0, 0, 0);
+        }
+        return set;
+    }
+
+    /** For how long the host has kept these virtual CPUs waiting, together. */
+    static double stolenSeconds(List<Integer> cpus) {
+        List<String> names = cpus.stream().map(cpu -> "cpu" + cpu).toList();
+        try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+            return lines.map(Splitter.on(' ').omitEmptyStrings()::splitToList)
+                    .filter(row -> names.contains(row.getFirst()))
+                    .mapToDouble(row -> Long.parseLong(row.get(STEAL_COLUMN)) / TICKS_PER_SECOND)
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static int call(String function, long a, long b, long c, long d, long e) {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle handle = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(function),
+                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+        try {
+            return (int) handle.invokeExact(a, b, c, d, e);
+        } catch (Throwable thrown) {
+            throw new IllegalStateException(thrown);
+        }
+    }
+}

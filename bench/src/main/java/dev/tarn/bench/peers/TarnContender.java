@@ -1,0 +1,95 @@
+package dev.tarn.bench.peers;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tarn.bench.Corpus;
+import dev.tarn.bench.Cpu;
+import dev.tarn.bench.Target;
+import dev.tarn.bench.TarnTarget;
+import dev.tarn.bench.Workload;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Tarn with three regions of log, read through the Java client. */
+final class TarnContender implements Contender {
+    /** The client's setting. Only the shapes with its defaults leave it alone. */
+    private static final String CACHE_BYTES = "tarn.client.cacheBytes";
+
+    /** A prime, so that all tasks of the push wait alike. */
+    private static final int ROWS_PER_PERMIT = 61;
+
+    private final PinnedCluster cluster;
+    private final TarnTarget tarn;
+    private final Target target;
+    private final Corpus corpus;
+    private long pushes = 1;
+
+    TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir) {
+        if (shape.has(Shape.Trait.CLIENT_DEFAULTS)) {
+            System.clearProperty(CACHE_BYTES);
+        } else {
+            System.setProperty(CACHE_BYTES, "0");
+        }
+        corpus = new Corpus(workload);
+        cluster = new PinnedCluster(dir, cores);
+        tarn = cluster.startWithClients(clients);
+        if (shape.has(Shape.Trait.SCORES)) {
+            target = new ScoreTarget(tarn, workload);
+        } else {
+            tarn.create(workload.partitions());
+            tarn.push(corpus, pushes);
+            target = tarn;
+        }
+        cluster.makeWayForLoad();
+    }
+
+    @Override
+    public String name() {
+        return "Tarn";
+    }
+
+    @Override
+    public Target target() {
+        return target;
+    }
+
+    @Override
+    public List<ProcessHandle> servers() {
+        return cluster.measured().stream()
+                .map(node -> node.process().orElseThrow())
+                .toList();
+    }
+
+    @Override
+    public void reload(double rowsPerSecond) {
+        RateLimiter pace = RateLimiter.create(rowsPerSecond / ROWS_PER_PERMIT);
+        long tag = ++pushes;
+        tarn.push(
+                corpus.keys(),
+                number -> {
+                    if (number % ROWS_PER_PERMIT == 0) {
+                        pace.acquire();
+                    }
+                    return corpus.value(number, tag);
+                },
+                false);
+    }
+
+    @Override
+    public long keysReadElsewhere() {
+        return (long) cluster.remoteServers().stream()
+                .mapToDouble(node -> Meters.sum(node, "tarn_read_keys_total"))
+                .sum();
+    }
+
+    @Override
+    public long supportCpuNanos() {
+        return Cpu.nanosOf(cluster.support());
+    }
+
+    @Override
+    public void close() {
+        try (cluster) {
+            tarn.close();
+        }
+    }
+}

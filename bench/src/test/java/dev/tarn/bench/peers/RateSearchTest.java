@@ -1,0 +1,44 @@
+package dev.tarn.bench.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.bench.WindowReport;
+import dev.tarn.bench.peers.RateSearch.Length;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class RateSearchTest {
+    private static Trial trial(double rate, boolean slow, double lateMs, long wrong) {
+        WindowReport window =
+                new WindowReport(0, 1, (long) rate, 1, slow ? 9 : 2, 9, lateMs, 0, wrong, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new Trial(List.of(window), 0, 0, true);
+    }
+
+    @Test
+    void onlyWholeTrialsCountAndALoneFailureLowersNothing() {
+        AtomicInteger trials = new AtomicInteger();
+        RateSearch search = new RateSearch(1000, (rate, length) -> {
+            boolean hiccup = trials.incrementAndGet() % 3 == 0;
+            return trial(rate, hiccup || rate > (length == Length.WHOLE ? 3000 : 5000), 0, 0);
+        });
+        assertThat(search.peak().worst().keysPerSecond()).isBetween(2830L, 3000L);
+        assertThat(search.limitedByVoids()).isFalse();
+    }
+
+    @Test
+    void saysWhenTheGeneratorSetTheLimit() {
+        RateSearch search = new RateSearch(1000, (rate, _) -> trial(rate, rate > 2000, rate > 2000 ? 4 : 0, 0));
+        assertThat(search.peak().worst().keysPerSecond()).isBetween(1880L, 2000L);
+        assertThat(search.limitedByVoids()).isTrue();
+    }
+
+    @Test
+    void aWrongAnswerOrAStoreThatNeverHoldsGivesNoResult() {
+        assertThatThrownBy(new RateSearch(1000, (rate, _) -> trial(rate, false, 0, 1))::peak)
+                .hasMessageContaining("wrong answer");
+        assertThatThrownBy(new RateSearch(1000, (rate, _) -> trial(rate, true, 0, 0))::peak)
+                .hasMessageContaining("No rate held");
+    }
+}
