@@ -6,6 +6,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,8 +16,16 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     private static final long ORIGIN_NANOS = System.nanoTime();
 
     private final ScheduledThreadPoolExecutor thread;
+    private final Consumer<Throwable> onFailure;
 
+    /** For a loop in someone else's process, which is not Tarn's to end. */
     public ThreadLoop(String name) {
+        this(name, cause -> LOG.error("A task failed", cause));
+    }
+
+    /** {@code onFailure} gets whatever a task throws. */
+    public ThreadLoop(String name, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
         thread = new ScheduledThreadPoolExecutor(
                 1, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
         thread.setRemoveOnCancelPolicy(true);
@@ -33,20 +42,20 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(() -> runLogged(task));
+        thread.execute(() -> run(task));
     }
 
     @Override
     public Timer schedule(long delayMs, Runnable task) {
-        Future<?> scheduled = thread.schedule(() -> runLogged(task), delayMs, TimeUnit.MILLISECONDS);
+        Future<?> scheduled = thread.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
         return () -> scheduled.cancel(false);
     }
 
-    private static void runLogged(Runnable task) {
+    private void run(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {
-            LOG.error("A task failed", e);
+            onFailure.accept(e);
         }
     }
 

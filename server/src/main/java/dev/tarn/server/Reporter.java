@@ -2,13 +2,21 @@ package dev.tarn.server;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.work.Activity;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells the region's active controller how the server stands: regularly, and soon after each change. */
 final class Reporter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
     /** Lets a burst of changes share one report. */
     private static final long GATHER_MS = 10;
 
@@ -19,6 +27,7 @@ final class Reporter {
     private final Supplier<String> controller;
     private final Supplier<ServerReport> report;
     private boolean due;
+    private @Nullable String refusal;
 
     /** {@code controller} gives an address, or an empty string while none is known. */
     Reporter(Activity activity, Transport transport, Supplier<String> controller, Supplier<ServerReport> report) {
@@ -47,7 +56,21 @@ final class Reporter {
         Call call = Call.newBuilder().setReport(report.get()).build();
         String address = controller.get();
         if (!address.isEmpty()) {
-            transport.call(address, call, TIMEOUT_MS);
+            activity.when(transport.call(address, call, TIMEOUT_MS), reply -> refusal = null, this::failed);
         }
+    }
+
+    private void failed(TarnException failure) {
+        if (failure.code() == ErrorCode.CONFLICT) {
+            if (refusal == null) {
+                LOG.warn("The controller refuses this server: {}", failure.getMessage());
+            }
+            refusal = "The controller refuses it: " + failure.getMessage();
+        }
+    }
+
+    /** Why the controller takes no report from this server, if it has said so. */
+    Optional<String> refusal() {
+        return Optional.ofNullable(refusal);
     }
 }

@@ -19,6 +19,7 @@ import dev.tarn.server.feed.Count;
 import dev.tarn.server.feed.FeedServer;
 import dev.tarn.server.feed.Host;
 import dev.tarn.server.feed.Replicas;
+import dev.tarn.server.feed.Room;
 import dev.tarn.server.feed.ServerDisk;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Activity;
@@ -27,6 +28,7 @@ import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ public final class ServerCore implements CallHandler {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
     private static final long FOLLOW_MS = 100;
     private static final long MEASURE_MS = 500;
+    private static final long SAVE_RETRY_MS = 10_000;
 
     /** A large cluster's state is megabytes, and changes all through a rebuild. */
     private static final int SAVED_STATE_BYTES_PER_MS = 256;
@@ -52,6 +55,7 @@ public final class ServerCore implements CallHandler {
     private final NodeConfig node;
     private final Resources resources;
     private final ServerDisk disk;
+    private final Room room;
     private final LongSupplier readP99Micros;
     private final Activity activity;
     private final StateFollower control;
@@ -63,7 +67,6 @@ public final class ServerCore implements CallHandler {
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
-    private volatile long freeDiskBytes;
     private volatile boolean ready;
     private long lastReadP99Micros;
     private boolean strained;
@@ -82,7 +85,7 @@ public final class ServerCore implements CallHandler {
         this.resources = resources;
         this.disk = disk;
         this.readP99Micros = readP99Micros;
-        freeDiskBytes = disk.freeBytes();
+        room = new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs);
         activity = new Activity(resources.loop());
         List<String> sources = StateSources.of(cluster, node);
         control = new StateFollower(resources.loop(), resources.live().transport(), () -> sources, disk.savedState());
@@ -97,9 +100,23 @@ public final class ServerCore implements CallHandler {
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
         replicas = new Replicas(new Host(
-                node, resources, control::state, catalog, disk, inbound, reporter::sendSoon, control::refresh));
+                node,
+                resources,
+                control::state,
+                catalog,
+                Optional::empty,
+                disk,
+                room,
+                inbound,
+                reporter::sendSoon,
+                control::refresh));
         feeds = new FeedServer(resources, replicas, outbound);
-        checkpointer = new Checkpointer(node, resources, activity, control::state, catalog);
+        checkpointer = new Checkpointer(
+                node,
+                resources,
+                activity.child(cause -> LOG.error("A checkpoint failed unexpectedly", cause)),
+                control::state,
+                catalog);
     }
 
     /**
@@ -110,6 +127,7 @@ public final class ServerCore implements CallHandler {
     public static ServerCore start(
             ClusterConfig cluster, NodeConfig node, Resources resources, Catalog catalog, LongSupplier readP99Micros) {
         ServerDisk disk = ServerDisk.open(Path.of(node.dir()), cluster.id(), node.name());
+        disk.limitTo(resources.machine().diskBytes());
         try {
             ServerCore server = new ServerCore(cluster, node, resources, disk, catalog, readP99Micros);
             resources.loop().execute(server::run);
@@ -139,7 +157,9 @@ public final class ServerCore implements CallHandler {
 
     private void followControl() {
         replicas.follow(control.freshness());
-        ready = control.state().containsServers(node.name()) && replicas.allServing();
+        ready = control.state().containsServers(node.name())
+                && reporter.refusal().isEmpty()
+                && replicas.allServing();
     }
 
     private void measure() {
@@ -149,6 +169,7 @@ public final class ServerCore implements CallHandler {
                 strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);
         outbound.adjust(load);
+        replicas.shareRoom();
         useDisk();
     }
 
@@ -166,13 +187,15 @@ public final class ServerCore implements CallHandler {
             nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
         }
         Runnable job = () -> {
-            freeDiskBytes = disk.freeBytes();
+            room.measure();
             if (save) {
                 disk.save(state);
             }
         };
         activity.when(activity.run(resources.bulk().work(), job), done -> usingDisk = false, failure -> {
             LOG.warn("Can't save the control state: {}", failure.getMessage());
+            stateUnsaved = true;
+            nextSaveMs = nowMs + SAVE_RETRY_MS;
             usingDisk = false;
         });
     }
@@ -193,11 +216,13 @@ public final class ServerCore implements CallHandler {
                         .setAddress(node.address())
                         .setUp(true))
                 .setControlOffset(control.state().getNextOffset())
-                .setFreeDiskBytes(freeDiskBytes)
+                .setFreeDiskBytes(room.freeBytes())
+                .setProcessId(resources.machine().processId())
                 .setReadP99Micros(lastReadP99Micros)
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .setStrained(strained);
         replicas.describe(report);
+        reporter.refusal().ifPresent(report::addTroubles);
         lastReport = report.build();
         return lastReport;
     }
@@ -207,6 +232,13 @@ public final class ServerCore implements CallHandler {
         Supplier<Stream<ReplicaReport>> serving = () -> held.get().filter(ReplicaReport::getServing);
         gauge("replicas", () -> held.get().count());
         gauge("replicas.serving", () -> serving.get().count());
+        gauge(
+                "replicas.halted",
+                () -> held.get().filter(ReplicaReport::getHalted).count());
+        gauge(
+                "replicas.out.of.room",
+                () -> held.get().filter(ReplicaReport::getOutOfRoom).count());
+        gauge("troubles", () -> lastReport.getTroublesCount());
         gauge(
                 "lag.ms",
                 () -> serving.get().mapToLong(ReplicaReport::getLagMs).max().orElse(0));

@@ -1,11 +1,15 @@
 package dev.tarn.server;
 
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
+import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.get.GetService;
@@ -13,17 +17,31 @@ import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A server on real threads and sockets. */
 public final class ServerNode implements RunningNode {
+    /** In a server's environment, for one that shares its machine: the most that its directory may hold, in bytes. */
+    public static final String DISK_VARIABLE = "TARN_SERVER_DISK_BYTES";
+
+    /** The same for the memory that it may count on, its heap included. */
+    public static final String MEMORY_VARIABLE = "TARN_SERVER_MEMORY_BYTES";
+
+    private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
 
@@ -32,7 +50,7 @@ public final class ServerNode implements RunningNode {
 
     private ServerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters, Closer parts) {
         this.parts = parts;
-        ThreadLoop loop = new ThreadLoop("tarn-server");
+        ThreadLoop loop = new ThreadLoop("tarn-server", ServerNode::exit);
         parts.register(loop::close);
         KafkaLog log = new KafkaLog(cluster, node.region());
         parts.register(log::close);
@@ -44,7 +62,8 @@ public final class ServerNode implements RunningNode {
                 pool("slow", Thread.MIN_PRIORITY),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
-                Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()));
+                Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
+                machine());
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
@@ -72,6 +91,35 @@ public final class ServerNode implements RunningNode {
         }
     }
 
+    /** A replica's own faults halt that replica. After any other, only a new start gives a state to be trusted. */
+    private static void exit(Throwable cause) {
+        LOG.error("The server stops, since a task on its loop failed", cause);
+        Runtime.getRuntime().halt(1);
+    }
+
+    /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */
+    private static Resources.Machine machine() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long memoryBytes = bytesFrom(MEMORY_VARIABLE)
+                .orElse(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize());
+        return new Resources.Machine(
+                new SecureRandom().nextLong(),
+                bytesFrom(DISK_VARIABLE).orElse(0L),
+                heapBytes,
+                Math.max(memoryBytes / 16, (memoryBytes - heapBytes) / 2));
+    }
+
+    private static Optional<Long> bytesFrom(String variable) {
+        return Optional.ofNullable(System.getenv(variable)).map(text -> {
+            Long bytes = Longs.tryParse(text);
+            if (bytes == null || bytes <= 0) {
+                throw new TarnException(ErrorCode.INVALID, variable + " must be a number of bytes, not '" + text + "'");
+            }
+            return bytes;
+        });
+    }
+
     private Resources.Lane lane(ClusterConfig cluster, String name, int socketThreads, int priority) {
         NettyTransport transport = new NettyTransport(cluster, socketThreads);
         parts.register(transport::close);
@@ -79,7 +127,7 @@ public final class ServerNode implements RunningNode {
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.
-    private ExecutorService pool(String name, int priority) {
+    private Executor pool(String name, int priority) {
         ExecutorService pool = Executors.newFixedThreadPool(
                 THREADS_PER_POOL,
                 Thread.ofPlatform()
@@ -88,7 +136,7 @@ public final class ServerNode implements RunningNode {
                         .name("tarn-" + name + "-", 1)
                         .factory());
         parts.register(pool::shutdown);
-        return pool;
+        return new FairExecutor(pool);
     }
 
     /** Doesn't wait out a long job: the stores recover from being left at any point. */

@@ -67,7 +67,7 @@ class BudgetTest {
     }
 
     private void copy(Budget budget, Use use) {
-        budget.run(use, 60_000, this::step, bytes -> bytes).thenAccept(bytes -> {
+        budget.run(use, 1, 60_000, this::step, bytes -> bytes).thenAccept(bytes -> {
             moved.merge(use, bytes, Long::sum);
             copy(budget, use);
         });

@@ -139,13 +139,17 @@ class FeedTest {
     }
 
     @Test
-    void aTruncatedLogStopsEveryReplicaAndKeepsItsFiles() throws Exception {
+    void aTruncatedLogHaltsEveryReplicaWhichKeepsItsFilesAndServesThemWithAnHonestLag() throws Exception {
         long offset = rig.put(KEY, "lost");
         rig.loop.runFor(100);
         rig.memory.truncate(Rig.STREAM, 0, offset);
         rig.loop.runFor(5_000);
+        rig.put(KEY, "of another history");
+        rig.loop.runFor(5_000);
         for (TestServer server : rig.replicas()) {
-            assertThat(server.read(0, KEY).outcomes()).containsExactly(Outcome.NOT_SERVING);
+            assertThat(server.text(0, KEY)).isEqualTo("lost");
+            assertThat(server.read(0, KEY).lagMs()).isGreaterThanOrEqualTo(10_000);
+            assertThat(server.replica().getLogLost()).isTrue();
             assertThat(server.count("halted.replicas")).isEqualTo(1);
             assertThat(server.files("stream")).isNotEmpty();
         }

@@ -145,7 +145,7 @@ final class Rig implements AutoCloseable {
     }
 
     void deleteDataset() {
-        state.clearDatasets();
+        state.clearDatasets().addRetiredIds(DATASET);
         publish();
     }
 

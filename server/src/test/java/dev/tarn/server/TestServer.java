@@ -53,6 +53,7 @@ final class TestServer implements Transport {
     boolean paused;
     boolean cutOff;
     long readP99Micros;
+    Resources.Machine machine = Resources.Machine.roomy(1);
 
     private final Rig rig;
     private final Loop loop;
@@ -71,7 +72,8 @@ final class TestServer implements Transport {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
         Resources.Lane lane = new Resources.Lane(this, work);
-        Resources resources = new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT);
+        Resources resources =
+                new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT, machine);
         process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),
                 new ReadService(catalog, loop, work, meters));

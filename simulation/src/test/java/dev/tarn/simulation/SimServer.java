@@ -30,6 +30,7 @@ final class SimServer extends SimNode {
     final SimDisk disk;
 
     private @Nullable Life life;
+    private long starts;
 
     private record Life(ServerCore core, ReadService reads, MeterRegistry meters) {}
 
@@ -43,7 +44,15 @@ final class SimServer extends SimNode {
         MeterRegistry meters = new SimpleMeterRegistry();
         Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
         Resources resources = new Resources(
-                started, world.log.connect(started), lane, lane, started.workers(), meters, false, world.shape.sizes());
+                started,
+                world.log.connect(started),
+                lane,
+                lane,
+                started.workers(),
+                meters,
+                false,
+                world.shape.sizes(),
+                Resources.Machine.roomy(++starts));
         Catalog catalog = new Catalog();
         NodeConfig moved = new NodeConfig(
                 config.name(),

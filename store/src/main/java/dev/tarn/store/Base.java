@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One partition of one push: the blocks of its batch log in a file, and once sealed, a hash index over them.
  *
  * <p>Any thread may call any method; appending, sealing and closing wait for each other. Keys are read through a
- * {@link LookupBatch}. Damage is reported as CORRUPT; a failed write or a closed base as UNAVAILABLE.
+ * {@link LookupBatch}. Damage throws {@link DamagedBaseException}; a failed write or a closed base as UNAVAILABLE.
  */
 public final class Base implements AutoCloseable {
     /** What {@link #scrub} returns once it has checked everything. */
@@ -53,6 +53,10 @@ public final class Base implements AutoCloseable {
 
     /** Creates a base, or reopens one. If it was not sealed, it resumes after its last whole block. */
     public static Base open(Path directory) {
+        return DamagedBaseException.naming(directory, () -> openFiles(directory));
+    }
+
+    private static Base openFiles(Path directory) {
         if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
             SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX));
             return new Base(directory, sealed.blocks(), sealed);
@@ -77,7 +81,11 @@ public final class Base implements AutoCloseable {
      *
      * @return false if the range doesn't continue the position, or the base is sealed
      */
-    public synchronized boolean append(long from, BaseFeed feed) {
+    public boolean append(long from, BaseFeed feed) {
+        return DamagedBaseException.naming(directory, () -> appendBlocks(from, feed));
+    }
+
+    private synchronized boolean appendBlocks(long from, BaseFeed feed) {
         checkOpen();
         if (from != position() || sealed()) {
             return false;
@@ -103,7 +111,7 @@ public final class Base implements AutoCloseable {
     /** Takes load off the seal. Appending goes on meanwhile. */
     public void sync() {
         long size = blocks.size();
-        Disk.sync(blocks.path());
+        namingDamage(() -> Disk.sync(blocks.path()));
         PageCache.passed(blocks.path(), syncedBytes, size);
         syncedBytes = size;
     }
@@ -122,7 +130,7 @@ public final class Base implements AutoCloseable {
             portion.add(block);
         }
         if (portion.to() < position() && !portion.full) {
-            readFile(portion);
+            namingDamage(() -> readFile(portion));
         }
         return portion.feed.build();
     }
@@ -147,7 +155,16 @@ public final class Base implements AutoCloseable {
      *
      * @throws BadPushException for a duplicate key, a malformed block, or totals that differ from the manifest's
      */
-    public synchronized void seal(Manifest manifest, int partition) {
+    public void seal(Manifest manifest, int partition) {
+        namingDamage(() -> buildIndex(manifest, partition));
+    }
+
+    /** The disk space that the seal will take. */
+    public long indexBytes(PartitionManifest expected) {
+        return BaseSlots.bytesFor(BaseIndexer.keysAtMost(expected.getKeys(), blocks));
+    }
+
+    private synchronized void buildIndex(Manifest manifest, int partition) {
         checkOpen();
         if (sealed()) {
             return;
@@ -182,7 +199,10 @@ public final class Base implements AutoCloseable {
             BaseFeed first = read(0, 1);
             known = first.getBlocksCount() == 0
                     ? Coding.PLAIN
-                    : Coding.of(Block.parse(first.getBlocks(0).getBlock().toByteArray()));
+                    : DamagedBaseException.naming(
+                            directory,
+                            () -> Coding.of(
+                                    Block.parse(first.getBlocks(0).getBlock().toByteArray())));
             coding = known;
         }
         return known;
@@ -191,7 +211,8 @@ public final class Base implements AutoCloseable {
     /** Hands over each key and value of a sealed base, in the order of the batch log. */
     public void forEach(BiConsumer<byte[], byte[]> action) {
         SealedBase base = requireSealed();
-        new CountedBlocks(blocks, base.endOffset(), base.attempts()).forEach(0, (block, _, _) -> block.forEach(action));
+        namingDamage(() -> new CountedBlocks(blocks, base.endOffset(), base.attempts())
+                .forEach(0, (block, _, _) -> block.forEach(action)));
     }
 
     /**
@@ -273,13 +294,20 @@ public final class Base implements AutoCloseable {
         if (Disk.size(blocks.path()) + Disk.size(directory.resolve(INDEX))
                 < blocks.size() + base.index().memory().byteSize()) {
             checkOpen();
-            throw Failures.damaged(directory);
+            throw new DamagedBaseException(directory, Failures.damaged(directory));
         }
         try {
-            action.run();
+            namingDamage(action);
         } catch (IllegalStateException _) {
             throw Failures.closed(directory);
         }
+    }
+
+    private void namingDamage(Runnable action) {
+        DamagedBaseException.naming(directory, () -> {
+            action.run();
+            return true;
+        });
     }
 
     private SealedBase requireSealed() {

@@ -34,14 +34,18 @@ final class BaseIndexer {
         if (expected.keys() > BaseSlots.MAX_KEYS || file.size() > BaseSlots.MAX_DATA_BYTES) {
             throw BadPushException.because("A partition is past 2^30 keys or 512 GiB; use more partitions");
         }
-        // A manifest that overstates its keys must not size the table.
-        long keys = Math.clamp(expected.keys(), 0, file.size() / KEY_AT);
+        long keys = keysAtMost(expected.keys(), file);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment memory = arena.allocate(BaseSlots.bytesFor(keys), BaseSlots.SLOT_BYTES);
             BaseIndexer indexer = new BaseIndexer(file.path(), expected, new BaseSlots(memory));
             indexer.fill(blocks, known);
             SealedBase.writeIndex(indexPath, file, blocks.endOffset(), blocks.attempts(), memory);
         }
+    }
+
+    /** A manifest that overstates its keys must not size the table. */
+    static long keysAtMost(long stated, FrameFile blocks) {
+        return Math.clamp(stated, 0, blocks.size() / KEY_AT);
     }
 
     private void fill(CountedBlocks blocks, List<BlockKeys> known) {

@@ -12,7 +12,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
-import dev.tarn.server.feed.Survey.Answer;
+import dev.tarn.server.replica.Replica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.store.Base;
@@ -20,19 +20,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fills a base with the blocks of its push. They come the way that the replica's stream does: from its leader, or from
- * the log. A replica that is late for the push first looks for a donor: a peer that holds the base whole, or one in its
- * region that has more of it.
- */
+/** Fills a base with the blocks of its push, from the source that the {@link SourceRule} names. */
 final class BasePuller {
     private static final long REVIEW_MS = 200;
     private static final long SURVEY_MS = 2_000;
-    private static final String LOG = "log";
 
     private final HostedReplica replica;
     private final Host host;
@@ -43,13 +37,17 @@ final class BasePuller {
     private final boolean beganAsRebuild;
     private Activity reading;
     private Log.@Nullable Cursor cursor;
-    /** A peer's address, or {@link #LOG}. */
-    private @Nullable String source;
+    private @Nullable Source source;
+    private Search search = Search.DUE;
+    private long nextSearchMs;
 
-    private @Nullable String donor;
-    private boolean surveying;
-    private boolean surveyed;
-    private long nextSurveyMs = Long.MIN_VALUE;
+    /** For a donor, which a base that is late for its push takes before any other source. */
+    private enum Search {
+        DUE,
+        FIRST,
+        FOUND_NONE,
+        AGAIN
+    }
 
     BasePuller(HostedReplica replica, HostedBase hosted, Base base, Activity activity) {
         this.replica = replica;
@@ -58,7 +56,8 @@ final class BasePuller {
         this.activity = activity;
         host = replica.host();
         beganAsRebuild = use() == Budget.Use.REBUILD;
-        beganLate = hosted.push().hasManifest() || !replica.view().caughtUp();
+        beganLate = hosted.push().hasManifest()
+                || replica.openView().filter(Replica::caughtUp).isEmpty();
         reading = activity.child();
         activity.after(0, () -> activity.repeat(REVIEW_MS, this::review));
     }
@@ -71,71 +70,63 @@ final class BasePuller {
     private void review() {
         // A job of an earlier source may have brought the last block.
         hosted.sealIfComplete();
-        if (activity.stopped()) {
+        if (activity.stopped() || source instanceof Source.Donor) {
             return;
         }
-        boolean late = beganLate || hosted.push().getStage() == Push.Stage.ACTIVATED;
-        if (late && donor == null && !surveying && host.nowMs() >= nextSurveyMs) {
-            findDonor();
-        }
-        if (late && !surveyed && source == null) {
+        if (source == null && replica.bases().yieldsToCurrent(hosted.push())) {
             return;
         }
-        String wanted = donor != null
-                ? donor
-                : replica.puller().leader().orElse(replica.puller().readsLog() ? LOG : source);
-        if (wanted != null && !wanted.equals(source)) {
-            leave();
-            source = wanted;
-            if (wanted.equals(LOG)) {
-                openLog();
-            } else {
-                awaitBlocks(wanted);
+        if (beganLate || hosted.push().getStage() == Push.Stage.ACTIVATED) {
+            if (search == Search.DUE || (search == Search.FOUND_NONE && host.nowMs() >= nextSearchMs)) {
+                findDonor();
             }
+            if (search == Search.FIRST && source == null) {
+                return;
+            }
+        }
+        switch (replica.state()) {
+            case ReplicaState.Following(PeerReader leader) -> take(new Source.Leader(leader.latest()));
+            case ReplicaState.Leading _ -> take(new Source.TheLog());
+            default -> {}
         }
     }
 
-    /** A follower leaves other regions to its leader, so that the base crosses to this one once. */
     private void findDonor() {
-        surveying = true;
-        Survey survey = new Survey(host, replica.id());
-        long pushId = hosted.push().getId();
-        List<String> neighbours = replica.peers().inRegion();
-        Predicate<Answer> hasMore = peer -> peer.feed().getWholeBasesList().contains(pushId)
-                || (neighbours.contains(peer.address())
-                        && peer.feed().getPartialBasesOrDefault(pushId, 0) > base.position());
-        Consumer<Optional<Answer>> found = answer -> {
-            surveying = false;
-            surveyed = true;
-            nextSurveyMs = host.nowMs() + SURVEY_MS;
-            donor = answer.map(Answer::address).orElse(null);
+        search = search == Search.DUE ? Search.FIRST : Search.AGAIN;
+        Consumer<Optional<Source>> found = donor -> {
+            search = donor.isPresent() ? Search.DUE : Search.FOUND_NONE;
+            nextSearchMs = host.nowMs() + SURVEY_MS;
+            donor.ifPresent(this::take);
             review();
         };
-        boolean follower = replica.puller().leader().isPresent();
         activity.when(
-                follower ? survey.first(neighbours, hasMore) : survey.nearest(replica.peers(), hasMore),
+                new SourceRule(replica).donorOfBase(hosted.push().getId(), base.position()),
                 found,
                 failure -> found.accept(Optional.empty()));
     }
 
-    private void leave() {
-        reading.stop();
-        reading = activity.child();
-        source = null;
-        if (cursor != null) {
-            cursor.close();
-            cursor = null;
+    private void take(Source wanted) {
+        boolean same = source != null && source.peer().equals(wanted.peer());
+        source = wanted;
+        if (!same) {
+            stopReading();
+            wanted.peer().ifPresentOrElse(this::awaitBlocks, this::openLog);
         }
     }
 
     /** The next review chooses again. */
-    private void giveUpSource() {
-        if (donor != null) {
-            donor = null;
-            surveyed = false;
-            nextSurveyMs = Long.MIN_VALUE;
+    private void leave() {
+        source = null;
+        stopReading();
+    }
+
+    private void stopReading() {
+        reading.stop();
+        reading = activity.child();
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
         }
-        leave();
     }
 
     private void openLog() {
@@ -155,7 +146,7 @@ final class BasePuller {
                 },
                 failure -> {
                     replica.warn("can't read a batch log", failure.getMessage());
-                    giveUpSource();
+                    leave();
                 });
     }
 
@@ -169,16 +160,16 @@ final class BasePuller {
 
     /** Waits outside the budget, so that a slow push holds up no other copy. */
     private void awaitBlocks(String peer) {
-        Call probe = call(fetch().setProbe(true).setWaitMs(peer.equals(donor) ? 0 : Timing.POLL_WAIT_MS));
+        Call probe = call(fetch().setProbe(true).setWaitMs(source instanceof Source.Donor ? 0 : Timing.POLL_WAIT_MS));
         reading.when(
                 host.resources().live().transport().call(peer, probe, Timing.POLL_TIMEOUT_MS),
                 reply -> copy(peer, reply.getBaseFeed().getTo()),
-                failure -> giveUpSource());
+                failure -> leave());
     }
 
     private void copy(String peer, long available) {
-        if (base.position() >= available && peer.equals(donor)) {
-            giveUpSource();
+        if (base.position() >= available && source instanceof Source.Donor) {
+            leave();
             return;
         }
         if (base.position() >= available) {
@@ -204,7 +195,10 @@ final class BasePuller {
     }
 
     private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed) {
-        return replica.change(by, host.resources().bulk().work(), () -> base.append(from, feed))
+        return replica.change(by, host.resources().bulk().work(), () -> {
+                    host.room().takeForBase(feed.getSerializedSize());
+                    return base.append(from, feed);
+                })
                 .thenApply(appended -> {
                     if (!appended) {
                         throw new TarnException(ErrorCode.CONFLICT, "The blocks came from an earlier source first");
@@ -219,6 +213,7 @@ final class BasePuller {
                 host.inbound()
                         .run(
                                 isRescue() ? Budget.Use.RESCUE : use(),
+                                replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> by.start(step),
                                 BaseFeed::getSerializedSize),
@@ -233,14 +228,15 @@ final class BasePuller {
                     if (failure.code() == ErrorCode.OVERLOADED) {
                         by.after(REVIEW_MS, () -> budgeted(from, step, next));
                     } else {
-                        giveUpSource();
+                        replica.troubles().note("can't load a base", failure.getMessage());
+                        leave();
                     }
                 });
     }
 
     /** The log is read for a version that is being served only when no peer has its base. */
     private boolean isRescue() {
-        return LOG.equals(source) && use() == Budget.Use.REBUILD && !replica.servesCurrentVersion();
+        return source instanceof Source.TheLog && use() == Budget.Use.REBUILD && !replica.servesCurrentVersion();
     }
 
     private Budget.Use use() {

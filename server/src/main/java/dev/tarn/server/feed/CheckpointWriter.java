@@ -90,6 +90,7 @@ final class CheckpointWriter {
         host.inbound()
                 .run(
                         Budget.Use.PUSH,
+                        replica.id().datasetId(),
                         PATIENCE_MS,
                         () -> replica.use(activity, host.resources().slowWork(), () -> nextBlocks(codec))
                                 .thenCompose(this::append),

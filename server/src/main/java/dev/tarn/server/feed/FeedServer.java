@@ -13,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
@@ -41,13 +42,16 @@ public final class FeedServer {
         long from = checkOffset(fetch.getFrom());
         if (fetch.getProbe()) {
             StreamFeed.Builder feed = standing(replica, arrivedMs);
-            replica.wholeBases().forEach(base -> feed.addWholeBases(base.push().getId()));
-            feed.putAllPartialBases(replica.partialBases());
+            replica.bases()
+                    .whole()
+                    .forEach(base -> feed.addWholeBases(base.push().getId()));
+            feed.putAllPartialBases(replica.bases().partial());
             return CompletableFuture.completedFuture(reply(feed));
         }
         if (fetch.getRebuild()) {
             return outbound.run(
                     Budget.Use.REBUILD,
+                    fetch.getDatasetId(),
                     Timing.BULK_PATIENCE_MS,
                     () -> read(
                             replica,
@@ -57,17 +61,19 @@ public final class FeedServer {
                             resources.sizes().bulkChunk()),
                     Reply::getSerializedSize);
         }
-        long freshAsOfMs = replica.view().freshAsOfMs();
+        Replica view = replica.view();
+        long freshAsOfMs = view.freshAsOfMs();
+        int liveChunk = resources.sizes().liveChunk();
         return replica.waiters()
                 .until(
-                        () -> replica.position() > from || replica.view().freshAsOfMs() > freshAsOfMs,
+                        () -> replica.position() > from || view.freshAsOfMs() > freshAsOfMs,
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
                 .thenCompose(news -> read(
                         replica,
                         from,
                         arrivedMs,
                         resources.live().work(),
-                        resources.sizes().liveChunk()));
+                        fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk));
     }
 
     private static CompletableFuture<Reply> read(
@@ -108,6 +114,7 @@ public final class FeedServer {
         }
         return outbound.run(
                 fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
+                fetch.getDatasetId(),
                 Timing.BULK_PATIENCE_MS,
                 () -> replica.use(
                         hosted.activity(),
@@ -117,7 +124,7 @@ public final class FeedServer {
     }
 
     public CompletableFuture<Reply> answer(FetchCoding fetch) {
-        HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
+        HostedReplica replica = find(fetch.getDatasetId(), fetch.getPartition());
         HeldVersion version = replica.view().version(fetch.getVersion());
         if (version == null) {
             throw lacks("that version");
@@ -146,9 +153,19 @@ public final class FeedServer {
                 .thenApply(part -> Reply.newBuilder().setCheckpointPart(part).build());
     }
 
+    /** What a halted replica holds must not spread, nor pass a comparison. */
     private HostedReplica require(long datasetId, int partition) {
+        HostedReplica replica = find(datasetId, partition);
+        if (replica.state() instanceof ReplicaState.Halted(Halt halt)) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica has halted. " + halt.cause());
+        }
+        return replica;
+    }
+
+    private HostedReplica find(long datasetId, int partition) {
         return replicas.get(new ReplicaId(datasetId, partition))
-                .filter(replica -> !replica.view().stopped())
+                .filter(replica -> replica.halted()
+                        || replica.openView().filter(view -> !view.stopped()).isPresent())
                 .orElseThrow(() -> lacks("a working replica of partition " + partition));
     }
 

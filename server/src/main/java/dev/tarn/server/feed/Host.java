@@ -5,11 +5,13 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
  * What the replicas of one server share.
  *
+ * @param logLost why the control log is not the one that the state came from, if it isn't
  * @param inbound for what they copy here. Sending has a budget of its own, so two servers never wait for each other
  * @param onNews tells the controller of a change without waiting for the next report
  * @param refreshState asks for the control state without waiting for the running poll
@@ -19,7 +21,9 @@ public record Host(
         Resources resources,
         Supplier<ClusterState> state,
         Catalog catalog,
+        Supplier<Optional<String>> logLost,
         ServerDisk disk,
+        Room room,
         Budget inbound,
         Runnable onNews,
         Runnable refreshState) {

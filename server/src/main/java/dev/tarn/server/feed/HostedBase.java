@@ -12,51 +12,74 @@ import dev.tarn.store.BadPushException;
 import dev.tarn.store.Base;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One base of a replica. It is opened, takes blocks while the push writes them, is sealed and warmed once the manifest
- * is in, and is then whole; or the manifest doesn't fit, and it has failed.
+ * is in, and is then whole; or the manifest doesn't fit, and it has failed. Damage sends it back to the start.
  */
 final class HostedBase {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedBase.class);
     private static final long RETRY_MS = 1_000;
     private static final long WARM_BYTES = 256L << 20;
 
+    private enum Stage {
+        OPENING,
+        LOADING,
+        SEALING,
+        WHOLE,
+        FAILED
+    }
+
     private final HostedReplica replica;
-    private final Activity activity;
+    private final Host host;
     private final Executor slowWork;
     private final Path dir;
     private Push push;
+    private Stage stage = Stage.OPENING;
+    /** Of this copy of the base. */
+    private Activity activity;
     /** Set by the job that opens it, so that it gets closed even if this stops meanwhile. */
     private volatile @Nullable Base store;
 
     private @Nullable BasePuller puller;
     private @Nullable PushFailure failure;
     private boolean syncing;
-    private boolean sealing;
-    private boolean whole;
 
     HostedBase(HostedReplica replica, Push push) {
         this.replica = replica;
         this.push = push;
-        activity = replica.activity().child();
-        slowWork = replica.host().resources().slowWork();
-        dir = replica.host().disk().baseDir(replica.id(), push.getId());
-        open();
+        host = replica.host();
+        activity = replica.life().child(this::crashed);
+        slowWork = host.resources().slowWork();
+        dir = host.disk().baseDir(replica.id(), push.getId());
+        open(false);
     }
 
-    private void open() {
+    private void open(boolean anew) {
+        long pushId = push.getId();
         activity.when(
-                replica.use(activity, replica.host().resources().bulk().work(), this::openStore),
+                replica.change(activity, host.resources().bulk().work(), () -> {
+                    if (anew) {
+                        host.disk().discard(dir);
+                    }
+                    Base opened = Base.open(host.disk().claimBase(replica.id(), pushId));
+                    store = opened;
+                    return opened;
+                }),
                 this::opened,
-                cause -> activity.after(RETRY_MS, this::open));
-    }
-
-    private Base openStore() {
-        Base opened = Base.open(dir);
-        store = opened;
-        return opened;
+                cause -> {
+                    if (Replicas.mustBeLeftAlone(cause)) {
+                        stage = Stage.FAILED;
+                        replica.halt(Halt.because(cause.getMessage()));
+                    } else {
+                        activity.after(RETRY_MS, () -> open(anew));
+                    }
+                });
     }
 
     private void opened(Base opened) {
@@ -64,7 +87,10 @@ final class HostedBase {
             becomeWhole();
             return;
         }
-        puller = new BasePuller(replica, this, opened, activity.child());
+        stage = Stage.LOADING;
+        if (!replica.halted()) {
+            puller = new BasePuller(replica, this, opened, activity.child());
+        }
         sealIfComplete();
     }
 
@@ -73,9 +99,28 @@ final class HostedBase {
         sealIfComplete();
     }
 
-    private void syncIfDue() {
+    void sealIfComplete() {
         Base base = store;
-        if (!syncing && !sealing && base != null && base.needsSync()) {
+        if (stage != Stage.LOADING || base == null) {
+            return;
+        }
+        int partition = replica.id().partition();
+        Manifest manifest = push.getManifest();
+        if (!push.hasManifest()
+                || base.position() < manifest.getPartitions(partition).getEndOffset()) {
+            syncIfDue(base);
+            return;
+        }
+        stage = Stage.SEALING;
+        leave();
+        activity.when(
+                replica.change(activity, slowWork, () -> seal(base, manifest, partition)),
+                rejection -> rejection.ifPresentOrElse(this::reject, this::becomeWhole),
+                this::notSealed);
+    }
+
+    private void syncIfDue(Base base) {
+        if (!syncing && base.needsSync()) {
             syncing = true;
             activity.when(
                     replica.use(activity, slowWork, () -> {
@@ -87,38 +132,8 @@ final class HostedBase {
         }
     }
 
-    void sealIfComplete() {
-        syncIfDue();
-        Base base = store;
-        int partition = replica.id().partition();
-        Manifest manifest = push.getManifest();
-        if (sealing
-                || puller == null
-                || base == null
-                || !push.hasManifest()
-                || base.position() < manifest.getPartitions(partition).getEndOffset()) {
-            return;
-        }
-        sealing = true;
-        leave();
-        activity.when(
-                replica.use(activity, slowWork, () -> seal(base, manifest, partition)),
-                rejection -> rejection.ifPresentOrElse(this::reject, this::becomeWhole),
-                this::notSealed);
-    }
-
-    private void notSealed(TarnException cause) {
-        if (cause.code() != ErrorCode.NEWER_FORMAT) {
-            activity.after(RETRY_MS, () -> {
-                sealing = false;
-                sealIfComplete();
-            });
-        } else if (States.running(push)) {
-            reject(PushFailure.newBuilder().setMessage(cause.getMessage()).build());
-        }
-    }
-
-    private static Optional<PushFailure> seal(Base base, Manifest manifest, int partition) {
+    private Optional<PushFailure> seal(Base base, Manifest manifest, int partition) {
+        host.room().takeForBase(base.indexBytes(manifest.getPartitions(partition)));
         try {
             base.seal(manifest, partition);
         } catch (BadPushException bad) {
@@ -128,18 +143,68 @@ final class HostedBase {
         return Optional.empty();
     }
 
+    private void notSealed(TarnException cause) {
+        if (cause.code() == ErrorCode.NEWER_FORMAT) {
+            giveUp(cause.getMessage());
+        } else {
+            activity.after(RETRY_MS, () -> {
+                stage = Stage.LOADING;
+                sealIfComplete();
+            });
+        }
+    }
+
     private void becomeWhole() {
-        whole = true;
+        stage = Stage.WHOLE;
         replica.basesChanged();
     }
 
     private void reject(PushFailure cause) {
         if (States.running(push)) {
+            stage = Stage.FAILED;
             failure = cause;
-            replica.host().onNews().run();
+            host.onNews().run();
         } else {
             // Other replicas sealed the same push, so the fault lies in this copy.
-            replica.view().reportCorrupt(cause.getMessage());
+            damaged(cause.getMessage());
+        }
+    }
+
+    private void crashed(Throwable cause) {
+        LOG.error("{} failed on the base of push {}", replica, Long.toHexString(push.getId()), cause);
+        activity.stop();
+        giveUp("A server failed unexpectedly on a push: " + cause);
+    }
+
+    /** What a running push causes ends that push, and nothing else. */
+    private void giveUp(String cause) {
+        leave();
+        if (States.running(push)) {
+            reject(PushFailure.newBuilder().setMessage(cause).build());
+        } else {
+            stage = Stage.FAILED;
+            replica.halt(Halt.because(cause));
+        }
+    }
+
+    /** Deletes this copy, and makes another. */
+    void damaged(String cause) {
+        if (activity.stopped()) {
+            return;
+        }
+        stage = Stage.OPENING;
+        syncing = false;
+        replica.basesChanged();
+        CompletableFuture<Boolean> closed = close();
+        if (replica.mayRebuild("a base", cause)) {
+            replica.life().when(closed, done -> startAnew(), failure -> startAnew());
+        }
+    }
+
+    private void startAnew() {
+        if (replica.base(push.getId()).filter(this::equals).isPresent()) {
+            activity = replica.life().child(this::crashed);
+            open(true);
         }
     }
 
@@ -147,37 +212,25 @@ final class HostedBase {
     void leave() {
         if (puller != null) {
             puller.stop();
+            puller = null;
         }
     }
 
-    void discard() {
+    /** Completes once its jobs have ended and its files are closed. They stay on disk. */
+    CompletableFuture<Boolean> close() {
         leave();
-        // A job of the replica's, so that the replica's own files go only after this has ended.
-        activity.stop()
-                .thenRun(() -> replica.activity()
-                        .when(
-                                replica.activity().run(slowWork, () -> {
-                                    close();
-                                    replica.host().disk().discard(dir);
-                                }),
-                                done -> {},
-                                cause -> replica.warn("can't delete a base", cause.getMessage())))
-                .thenRun(this::closeIfReplicaStopped);
-    }
-
-    private void closeIfReplicaStopped() {
-        if (replica.activity().stopped()) {
-            slowWork.execute(this::close);
-        }
-    }
-
-    /** Blocks. */
-    void close() {
-        store().ifPresent(Base::close);
+        return activity.stopThen(slowWork, () -> {
+            store().ifPresent(Base::close);
+            store = null;
+        });
     }
 
     Push push() {
         return push;
+    }
+
+    Path dir() {
+        return dir;
     }
 
     Activity activity() {
@@ -189,7 +242,16 @@ final class HostedBase {
     }
 
     Optional<Base> whole() {
-        return whole ? store() : Optional.empty();
+        return stage == Stage.WHOLE ? store() : Optional.empty();
+    }
+
+    /** Whether it still has to write to the disk. */
+    boolean growing() {
+        return stage != Stage.WHOLE && stage != Stage.FAILED;
+    }
+
+    long diskBytes() {
+        return store().map(Base::diskBytes).orElse(0L);
     }
 
     Optional<AbortCause> failure() {

@@ -1,340 +1,417 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.proto.AbortCause;
+import com.google.common.base.Preconditions;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Push;
-import dev.tarn.proto.ReplicaReport;
-import dev.tarn.proto.Version;
+import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.server.feed.ReplicaState.Choosing;
+import dev.tarn.server.feed.ReplicaState.Halted;
+import dev.tarn.server.feed.ReplicaState.Opening;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
 import dev.tarn.store.Base;
+import dev.tarn.store.DamagedBaseException;
 import dev.tarn.store.StreamStore;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica on the server's loop: its stream, its bases, and what keeps them up to date. */
+/**
+ * One replica, from the moment it is placed here until it is closed: its {@link ReplicaState}, its stream store and its
+ * bases. It lives on the server's loop. A damaged store is rebuilt alone, and an unexpected exception halts this
+ * replica and no other.
+ */
 final class HostedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
-    private static final long REPEAT_WARNING_MS = 60_000;
-    private static final int PENDING_FRESHNESS_MARKS = 64;
+    private static final long RETRY_MS = 1_000;
 
+    private final Replicas owner;
     private final Host host;
-    private final Replica view;
-    private final Activity activity;
+    private final ReplicaId id;
+    private final Activity life;
     private final Waiters waiters;
-    private final StreamWriter writer;
-    private final StreamPuller puller;
-    private final Map<Long, HostedBase> bases = new LinkedHashMap<>();
-    /** The freshness that holds once the stream reaches each position. */
-    private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
+    private final Troubles troubles;
+    private final Bases bases = new Bases(this);
+    private volatile Dataset dataset;
+    private ReplicaState state = new Opening();
+    /** Null while it is opening, and if it has halted without one. */
+    private volatile @Nullable HostedStream open;
+    /** Set by the job that opens the store, so that it gets closed even if the replica is closed meanwhile. */
+    private volatile @Nullable StreamStore store;
 
-    private final Map<String, Long> warnedMs = new HashMap<>();
-    private RecordScreen screen;
-    private boolean trimming;
-    private boolean wasServing;
-    private List<Long> wereReady = List.of();
+    private @Nullable RecordScreen screen;
+    private List<Object> lastNews = List.of();
 
-    HostedReplica(Host host, ReplicaId id, Dataset dataset, StreamStore stream, Consumer<String> onCorrupt) {
+    HostedReplica(Replicas owner, Host host, Activity parent, ReplicaId id, Dataset dataset) {
+        this.owner = owner;
         this.host = host;
-        view = new Replica(id, stream, onCorrupt);
-        activity = new Activity(host.resources().loop());
+        this.id = id;
+        this.dataset = dataset;
+        life = parent.child(this::crashed);
         waiters = new Waiters(host.resources().loop());
-        writer = new StreamWriter(stream);
-        screen = new RecordScreen(dataset, id.partition());
-        puller = new StreamPuller(this);
+        troubles = new Troubles(host, this);
+        openStream(false, () -> {});
     }
 
-    void start() {
-        update(dataset());
-        puller.start();
+    private void openStream(boolean anew, Runnable then) {
+        Supplier<Optional<String>> job = () -> {
+            Optional<String> noted = host.disk().notedHalt(id);
+            if (anew && noted.isEmpty()) {
+                host.disk().discard(host.disk().streamDir(id));
+            }
+            store = StreamStore.open(
+                    host.disk().claimStream(id), host.resources().sizes().segment());
+            return noted;
+        };
+        life.when(
+                life.call(FairExecutor.shareOf(host.resources().slowWork(), id.datasetId()), job),
+                noted -> opened(noted, then),
+                failure -> notOpened(failure, anew, then));
+    }
+
+    private void opened(Optional<String> notedHalt, Runnable then) {
+        Replica view = new Replica(
+                id,
+                Preconditions.checkNotNull(store),
+                damage -> host.resources().loop().execute(() -> life.guard(() -> damaged(damage))));
+        HostedStream stream = new HostedStream(view, life.child());
+        open = stream;
+        owner.publishSoon();
+        then.run();
+        notedHalt.ifPresent(cause -> halt(new Halt(cause, true)));
+        if (state instanceof Halted(Halt halt)) {
+            stopFeeding(halt);
+        } else {
+            enter(new Choosing());
+        }
+        update(dataset);
+        if (!halted()) {
+            new StreamPuller(this, stream.feeding).start();
+        }
+    }
+
+    private void notOpened(TarnException failure, boolean anew, Runnable then) {
+        if (failure.code() == ErrorCode.CORRUPT && !anew) {
+            if (mayRebuild("its stream store", failure.getMessage())) {
+                openStream(true, then);
+            }
+        } else if (Replicas.mustBeLeftAlone(failure) || failure.code() == ErrorCode.CORRUPT) {
+            halt(Halt.because(failure.getMessage()));
+        } else if (failure.code() == ErrorCode.INTERNAL) {
+            crashed(failure);
+        } else {
+            warn("can't open its stream store", failure.getMessage());
+            life.after(RETRY_MS, () -> openStream(anew, then));
+        }
+    }
+
+    void enter(ReplicaState next) {
+        Preconditions.checkState(state.mayBecome(next), "%s can't go from %s to %s", this, state, next);
+        state.leave();
+        state = next;
     }
 
     /** Holds the bases and the part of the stream that the dataset needs now. */
-    void update(Dataset dataset) {
-        if (activity.stopped()) {
-            return;
-        }
-        if (!dataset.equals(dataset())) {
-            screen = new RecordScreen(dataset, id().partition());
-        }
-        Map<Long, HostedBase> unneeded = new LinkedHashMap<>(bases);
-        for (Push push : States.neededPushes(dataset)) {
-            unneeded.remove(push.getId());
-            bases.computeIfAbsent(push.getId(), _ -> new HostedBase(this, push)).update(push);
-        }
-        bases.keySet().removeAll(unneeded.keySet());
-        basesChanged();
-        unneeded.values().forEach(HostedBase::discard);
-        trim();
+    void update(Dataset latest) {
+        life.guard(() -> {
+            if (screen == null || !latest.equals(dataset)) {
+                dataset = latest;
+                screen = new RecordScreen(latest, id.partition());
+            }
+            HostedStream stream = open;
+            if (stream != null) {
+                if (latest.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+                    halt(Halt.logLost(latest.getLogFault().getMessage()));
+                }
+                bases.update(latest);
+                stream.trim(this);
+            }
+        });
     }
 
-    private void trim() {
-        long mark = dataset().getTrim(id().partition());
-        if (trimming || mark <= stream().state().trim()) {
+    /** Applies nothing more, and keeps its files. It goes on answering from them, with a lag that grows. */
+    void halt(Halt halt) {
+        if (halted() || life.stopped()) {
             return;
         }
-        trimming = true;
-        Runnable again = () -> {
-            trimming = false;
-            trim();
-        };
-        Supplier<Boolean> job = () -> {
-            writer.trim(mark);
-            return true;
-        };
-        activity.when(
-                change(activity, host.resources().live().work(), job),
-                done -> again.run(),
-                failure -> activity.after(LogReader.HEARTBEAT_MS, again));
+        LOG.error(
+                "{} has halted, and keeps its files in {}. {}",
+                this,
+                host.disk().replicaDir(id),
+                halt.cause());
+        host.count(Count.HALTED_REPLICAS, 1);
+        enter(new Halted(halt));
+        if (halt.logLost()) {
+            noteOnDisk(halt);
+        }
+        stopFeeding(halt);
+    }
+
+    private void stopFeeding(Halt halt) {
+        bases.all().forEach(HostedBase::leave);
+        HostedStream stream = open;
+        if (stream != null) {
+            stream.feeding.stop();
+            if (halt.logLost() && stream.position() > 0) {
+                // There is nothing left to catch up with.
+                stream.view.markCaughtUp();
+            }
+        }
+        advanced();
+    }
+
+    private void noteOnDisk(Halt halt) {
+        life.when(
+                life.run(host.resources().live().work(), () -> host.disk().noteHalt(id, halt.cause())),
+                done -> {},
+                failure -> life.after(RETRY_MS, () -> noteOnDisk(halt)));
+    }
+
+    /** The store may be half changed in memory, so what is served from here on is read from its files again. */
+    private void crashed(Throwable cause) {
+        LOG.error("{} failed unexpectedly", this, cause);
+        HostedStream before = open;
+        if (before != null && !halted()) {
+            reopenStream(before, false, () -> {
+                freshOnceAt(before.position(), before.view.freshAsOfMs());
+                if (before.view.caughtUp()) {
+                    view().markCaughtUp();
+                }
+            });
+        }
+        halt(Halt.because("It failed unexpectedly: " + cause));
+    }
+
+    private void damaged(Replica.Damage damage) {
+        Base base = damage.base();
+        String cause = damage.cause();
+        HostedStream stream = open;
+        if (base != null) {
+            bases.all().stream()
+                    .filter(hosted -> hosted.store().filter(base::equals).isPresent())
+                    .forEach(hosted -> hosted.damaged(cause));
+        } else if (stream != null && stream.view.equals(damage.replica()) && mayRebuild("its stream store", cause)) {
+            reopenStream(stream, true, () -> {});
+        }
+        advanced();
+    }
+
+    /** Takes note of damage. A halted replica could fetch nothing in the place of what it deleted. */
+    boolean mayRebuild(String what, String cause) {
+        host.count(Count.CORRUPT_REPLICAS, 1);
+        LOG.warn(
+                "{} has found damage in {}, which {}: {}",
+                this,
+                what,
+                halted() ? "it keeps" : "is copied again",
+                cause);
+        return !halted();
+    }
+
+    private void reopenStream(HostedStream stream, boolean anew, Runnable then) {
+        enter(new Opening());
+        stream.view.stop();
+        open = null;
+        life.when(
+                stream.activity.stopThen(host.resources().slowWork(), stream.store()::close),
+                closed -> openStream(anew, then),
+                failure -> openStream(anew, then));
+    }
+
+    /** Completes once its jobs have ended and its files are closed. They stay on disk. */
+    CompletableFuture<Boolean> close() {
+        state.leave();
+        openView().ifPresent(Replica::stop);
+        bases.all().forEach(HostedBase::close);
+        CompletableFuture<Boolean> closed = life.stopThen(
+                host.resources().slowWork(), () -> Optional.ofNullable(store).ifPresent(StreamStore::close));
+        waiters.wake();
+        return closed;
     }
 
     void basesChanged() {
-        List<HeldVersion> held = new ArrayList<>();
-        int partition = id().partition();
-        for (Version version : dataset().getVersionsList()) {
-            Optional<Base> base = base(version.getPushId()).flatMap(HostedBase::whole);
-            if (version.getPushId() == 0 || base.isPresent()) {
-                held.add(new HeldVersion(
-                        version.getNumber(),
-                        base.orElse(null),
-                        version.getCut(partition),
-                        version.getMinPosition(partition)));
-            }
-        }
-        view.hold(held);
+        openView().ifPresent(view -> view.hold(bases.heldVersions()));
         advanced();
     }
 
     /** Takes a promise that the replica lacks nothing saved before a time, once it has reached a position. */
     void freshOnceAt(long position, long asOfMs) {
-        if (freshOnceAt.size() >= PENDING_FRESHNESS_MARKS) {
-            freshOnceAt.pollLastEntry();
-        }
-        freshOnceAt.merge(position, asOfMs, Math::max);
+        requireOpen().freshOnceAt(position, asOfMs);
         advanced();
     }
 
-    /** Runs a job that may move one of its stores on, and then tells all who wait for that. */
-    <T> CompletableFuture<T> change(Activity by, Executor executor, Supplier<T> job) {
-        return use(by, executor, job).thenApply(result -> {
-            advanced();
-            return result;
-        });
+    void caughtUpWithoutLog() {
+        view().markCaughtUp();
+        advanced();
     }
 
-    /** Runs a job on its files. If they prove damaged, the replica is replaced. */
-    <T> CompletableFuture<T> use(Activity by, Executor executor, Supplier<T> job) {
-        return by.call(executor, job).whenComplete((result, failure) -> {
-            if (failure != null && !by.stopped()) {
-                TarnException cause = TarnException.from(failure);
-                if (cause.code() == ErrorCode.CORRUPT) {
-                    view.reportCorrupt(cause.getMessage());
-                } else {
-                    warn("can't use its files", cause.getMessage());
-                }
+    /** Runs a job that may change one of its stores, and then tells all who wait for that. */
+    <T> CompletableFuture<T> change(Activity by, Executor executor, Supplier<T> job) {
+        return use(by, executor, job).whenComplete((result, failure) -> {
+            if (failure == null) {
+                life.guard(this::advanced);
+            } else if (TarnException.from(failure).code() == ErrorCode.INTERNAL) {
+                by.crash(TarnException.from(failure));
             }
         });
     }
 
-    private void advanced() {
-        NavigableMap<Long, Long> reached = freshOnceAt.headMap(position(), true);
-        reached.values().forEach(view.freshness()::advanceTo);
-        reached.clear();
-        if (lagMs() <= Timing.STALE_MS) {
-            view.markCaughtUp();
+    /** Runs a job on its files. A store that proves damaged is replaced. */
+    <T> CompletableFuture<T> use(Activity by, Executor executor, Supplier<T> job) {
+        return by.call(FairExecutor.shareOf(executor, id.datasetId()), job).whenComplete((result, failure) -> {
+            if (failure != null && !by.stopped()) {
+                jobFailed(TarnException.from(failure));
+            }
+        });
+    }
+
+    private void jobFailed(TarnException cause) {
+        if (cause instanceof DamagedBaseException damage) {
+            bases.all().stream()
+                    .filter(base -> base.dir().equals(damage.directory()))
+                    .forEach(base -> base.damaged(cause.getMessage()));
+        } else if (cause.code() == ErrorCode.CORRUPT) {
+            openView().ifPresent(view -> view.reportCorrupt(cause.getMessage()));
+        } else {
+            warn("can't use its files", cause.getMessage());
         }
+    }
+
+    private void advanced() {
+        Optional.ofNullable(open).ifPresent(stream -> stream.advanced(host.nowMs()));
         waiters.wake();
         host.catalog().changed();
-        boolean serving = servesCurrentVersion();
-        List<Long> ready = readyPushes();
-        if (serving != wasServing || !ready.equals(wereReady)) {
-            wasServing = serving;
-            wereReady = ready;
+        List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
+        if (!news.equals(lastNews)) {
+            lastNews = news;
             host.onNews().run();
         }
     }
 
     boolean servesCurrentVersion() {
-        HeldVersion current = view.version(States.currentVersion(dataset()).getNumber());
+        HeldVersion current = openView()
+                .map(view -> view.version(States.currentVersion(dataset).getNumber()))
+                .orElse(null);
         return current != null && canAnswer(current.cut(), current.minPosition());
     }
 
-    private List<Long> readyPushes() {
-        List<Long> ready = new ArrayList<>();
-        int partition = id().partition();
-        for (HostedBase base : bases.values()) {
-            Push push = base.push();
-            if (base.whole().isPresent()
-                    && canAnswer(
-                            push.getCut(partition), States.minPosition(push).get(partition))) {
-                ready.add(push.getId());
-            }
-        }
-        return ready;
-    }
-
-    private boolean canAnswer(long cut, long minPosition) {
-        return view.serving() && position() >= minPosition && stream().state().trim() <= cut;
-    }
-
-    ReplicaReport report() {
-        long baseBytes = bases.values().stream()
-                .flatMap(base -> base.store().stream())
-                .mapToLong(Base::diskBytes)
-                .sum();
-        return ReplicaReport.newBuilder()
-                .setDatasetId(id().datasetId())
-                .setPartition(id().partition())
-                .setServing(servesCurrentVersion())
-                .addAllReadyPushes(readyPushes())
-                .setHalted(activity.stopped())
-                .setPosition(position())
-                .setLagMs(lagMs())
-                .setDiskBytes(stream().diskBytes() + baseBytes)
-                .putAllPushBytes(pushBytes())
-                .build();
-    }
-
-    private Map<Long, Long> pushBytes() {
-        Map<Long, Long> bytes = new LinkedHashMap<>();
-        bases.forEach((pushId, base) -> {
-            if (States.running(base.push())) {
-                bytes.put(pushId, base.store().map(Base::diskBytes).orElse(0L));
-            }
-        });
-        return bytes;
-    }
-
-    List<AbortCause> failedPushes() {
-        return bases.values().stream().flatMap(base -> base.failure().stream()).toList();
-    }
-
-    /** Stops for good and keeps its files, which may hold the only copy of what the log has lost. */
-    void halt(String cause) {
-        LOG.error(
-                "{} has stopped, because the log has lost records that it applied: {}. Its files are kept in {}."
-                        + " Restore the log, or delete them while the server is down to accept the loss",
-                this,
-                cause,
-                host.disk().replicaDir(id()));
-        host.count(Count.HALTED_REPLICAS, 1);
-        stop();
-    }
-
-    /** Completes once no job of its own is running. */
-    CompletableFuture<Void> stop() {
-        view.stop();
-        puller.leave();
-        bases.values().forEach(HostedBase::leave);
-        CompletableFuture<Void> ended = activity.stop();
-        advanced();
-        return ended;
-    }
-
-    /** Blocks. Call it once it has stopped. */
-    void closeFiles() {
-        stream().close();
-        bases.values().forEach(HostedBase::close);
+    boolean canAnswer(long cut, long minPosition) {
+        return openView().filter(Replica::serving).isPresent()
+                && position() >= minPosition
+                && stream().state().trim() <= cut;
     }
 
     void warn(String what, String cause) {
-        Long lastMs = warnedMs.get(what);
-        if (lastMs == null || host.nowMs() - lastMs >= REPEAT_WARNING_MS) {
-            warnedMs.put(what, host.nowMs());
-            LOG.warn("{} {}: {}", this, what, cause);
-        }
+        troubles.warn(what, cause);
+    }
+
+    boolean halted() {
+        return state instanceof Halted;
     }
 
     long lagMs() {
-        return Math.min(host.nowMs() - view.freshAsOfMs(), GetReply.UNKNOWN_LAG_MS);
+        return openView()
+                .map(view -> Math.min(host.nowMs() - view.freshAsOfMs(), GetReply.UNKNOWN_LAG_MS))
+                .orElse(GetReply.UNKNOWN_LAG_MS);
     }
 
     long position() {
-        return stream().state().position();
+        HostedStream stream = open;
+        return stream == null ? 0 : stream.position();
     }
 
     Optional<HostedBase> base(long pushId) {
-        return Optional.ofNullable(bases.get(pushId));
-    }
-
-    List<HostedBase> wholeBases() {
-        return bases.values().stream().filter(base -> base.whole().isPresent()).toList();
-    }
-
-    /** Their positions, by push. */
-    Map<Long, Long> partialBases() {
-        Map<Long, Long> positions = new LinkedHashMap<>();
-        bases.forEach((pushId, base) -> base.store()
-                .filter(store -> !store.sealed())
-                .ifPresent(store -> positions.put(pushId, store.position())));
-        return positions;
+        return bases.get(pushId);
     }
 
     Peers peers() {
-        return new Peers(host, dataset(), id().partition());
+        return new Peers(host, dataset, id.partition());
     }
 
-    Dataset dataset() {
-        return screen.dataset();
+    Optional<Replica> openView() {
+        return Optional.ofNullable(open).map(stream -> stream.view);
     }
 
-    ReplicaId id() {
-        return view.id();
+    /** This and the next three throw UNAVAILABLE unless the stream store is open. */
+    Replica view() {
+        return requireOpen().view;
     }
 
     StreamStore stream() {
-        return view.stream();
+        return requireOpen().store();
+    }
+
+    StreamWriter writer() {
+        return requireOpen().writer;
+    }
+
+    /** For jobs on the stream store, which stays open until they have ended. */
+    Activity activity() {
+        return requireOpen().activity;
+    }
+
+    private HostedStream requireOpen() {
+        HostedStream stream = open;
+        if (stream == null) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, this + " has no open stream store");
+        }
+        return stream;
+    }
+
+    RecordScreen screen() {
+        return Preconditions.checkNotNull(screen);
+    }
+
+    ReplicaState state() {
+        return state;
+    }
+
+    Dataset dataset() {
+        return dataset;
+    }
+
+    ReplicaId id() {
+        return id;
+    }
+
+    Replicas owner() {
+        return owner;
     }
 
     Host host() {
         return host;
     }
 
-    Replica view() {
-        return view;
+    Activity life() {
+        return life;
     }
 
-    Activity activity() {
-        return activity;
+    Bases bases() {
+        return bases;
     }
 
     Waiters waiters() {
         return waiters;
     }
 
-    StreamWriter writer() {
-        return writer;
-    }
-
-    StreamPuller puller() {
-        return puller;
-    }
-
-    RecordScreen screen() {
-        return screen;
+    Troubles troubles() {
+        return troubles;
     }
 
     @Override
     public String toString() {
-        return "Partition " + id().partition() + " of " + dataset().getSpec().getName();
+        return "Partition " + id.partition() + " of " + dataset.getSpec().getName();
     }
 }

@@ -14,23 +14,21 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Feeds a replica from its stream log, and appends the heartbeats by which it knows how fresh it is. */
-final class LogReader implements StreamSource {
+final class LogReader {
     static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
     private static final long WAIT_FOR_PEER_MS = 10_000;
-    private static final long READ_AHEAD_BYTES = 4 << 20;
+    private static final long READ_AHEAD_CHUNKS = 4;
     private static final long RECORD_OVERHEAD_BYTES = 64;
 
     private final HostedReplica replica;
     private final Host host;
     private final Activity activity;
-    private final Topic topic;
     private final Log.Cursor cursor;
-    private final Consumer<TarnException> onFailure;
+    private final Runnable onFailure;
     /** The first is being written. There are more only after it has had to wait for the control state. */
     private final Queue<Batch> batches = new ArrayDeque<>();
 
@@ -49,12 +47,12 @@ final class LogReader implements StreamSource {
         }
     }
 
-    LogReader(HostedReplica replica, Consumer<TarnException> onFailure) {
+    LogReader(HostedReplica replica, Activity activity, Runnable onFailure) {
         this.replica = replica;
         this.onFailure = onFailure;
         host = replica.host();
-        activity = replica.activity().child();
-        topic = Topic.stream(replica.id().datasetId());
+        this.activity = activity;
+        Topic topic = Topic.stream(replica.id().datasetId());
         StreamState state = replica.stream().state();
         cursor = host.resources().log().open(topic, replica.id().partition(), state.position(), state.epoch());
         heardMs = host.nowMs();
@@ -67,20 +65,26 @@ final class LogReader implements StreamSource {
         return host.nowMs() - heardMs;
     }
 
-    @Override
-    public void close() {
+    void close() {
         activity.stop();
         cursor.close();
     }
 
     private void heartbeat() {
         long sentMs = host.nowMs();
+        long held = replica.position();
+        Topic topic = Topic.stream(replica.dataset());
         // On the same tick for all of this server's partitions, so that they travel in one request.
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
         Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
         activity.when(
                 host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
                 offset -> {
+                    if (offset < held) {
+                        replica.halt(Halt.logLost("it took a new record at offset " + offset
+                                + ", though this replica has applied it up to " + held));
+                        return;
+                    }
                     host.count(Count.HEARTBEATS_SAVED, 1);
                     if (backlogEnd == 0) {
                         backlogEnd = offset;
@@ -91,17 +95,21 @@ final class LogReader implements StreamSource {
                 },
                 failure -> {
                     host.count(Count.HEARTBEATS_FAILED, 1);
-                    replica.warn("can't append to the log, so its lag grows", failure.getMessage());
                     next.run();
+                    logFailed("can't append to the log, so its lag grows", failure);
                 });
     }
 
     /** Each batch is dated as it arrives, so that one wait for the control state settles all that came before it. */
     private void read() {
-        if (!reading && (batches.isEmpty() || (awaitingSchemas && queuedBytes < READ_AHEAD_BYTES))) {
+        if (!reading && (batches.isEmpty() || (awaitingSchemas && queuedBytes < readAheadBytes()))) {
             reading = true;
             activity.when(cursor.next(), this::arrived, this::readFailed);
         }
+    }
+
+    private long readAheadBytes() {
+        return READ_AHEAD_CHUNKS * replica.owner().liveChunkBytes();
     }
 
     private void arrived(List<LogRecord> records) {
@@ -119,17 +127,23 @@ final class LogReader implements StreamSource {
     }
 
     private void readFailed(TarnException failure) {
+        logFailed("can't read the log", failure);
+        if (!replica.halted()) {
+            onFailure.run();
+        }
+    }
+
+    private void logFailed(String what, TarnException failure) {
         if (failure.code() == ErrorCode.CORRUPT) {
-            replica.halt(failure.getMessage());
+            replica.halt(Halt.logLost(failure.getMessage()));
         } else {
-            replica.warn("can't read the log", failure.getMessage());
-            onFailure.accept(failure);
+            replica.warn(what, failure.getMessage());
         }
     }
 
     private void write(Batch batch) {
         heardMs = host.nowMs();
-        activity.when(submit(batch), written -> wrote(batch, written), onFailure);
+        activity.when(submit(batch), written -> wrote(batch, written), failure -> onFailure.run());
     }
 
     private CompletableFuture<StreamWriter.Written> submit(Batch batch) {
@@ -137,6 +151,7 @@ final class LogReader implements StreamSource {
         boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > batch.savedByMs();
         RecordScreen screen = replica.screen();
         Supplier<StreamWriter.Written> job = () -> {
+            host.room().takeForStream(batch.bytes());
             StreamWriter.Written written = replica.writer().write(batch.records(), screen, schemasCurrent);
             Pause.forReads();
             return written;
@@ -155,6 +170,7 @@ final class LogReader implements StreamSource {
         }
         awaitingSchemas = written.obstacle() == StreamWriter.Obstacle.UNKNOWN_SCHEMA;
         if (awaitingSchemas) {
+            replica.troubles().note("waits for the control state", "a record names a schema that it doesn't know");
             host.refreshState().run();
         }
         if (written.obstacle() == StreamWriter.Obstacle.NONE) {

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Feeds a replica with chunks from another's store: the live feed, a catch-up and a rebuild alike. */
-final class PeerReader implements StreamSource {
+final class PeerReader {
     private static final long RETRY_MS = 50;
 
     private final HostedReplica replica;
@@ -34,12 +34,12 @@ final class PeerReader implements StreamSource {
     private record Step(Answer answer, boolean taken) {}
 
     /** A leader is followed while it stays fresh. Any other peer is copied until it has no more to give. */
-    PeerReader(HostedReplica replica, Answer peer, boolean leader, Consumer<Ending> onEnd) {
+    PeerReader(HostedReplica replica, Activity activity, Answer peer, boolean leader, Consumer<Ending> onEnd) {
         this.replica = replica;
         this.leader = leader;
         this.onEnd = onEnd;
         host = replica.host();
-        activity = replica.activity().child();
+        this.activity = activity;
         latest = peer;
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
         next();
@@ -49,12 +49,12 @@ final class PeerReader implements StreamSource {
         return latest.address();
     }
 
-    boolean leader() {
-        return leader;
+    /** What the peer said last. */
+    Answer latest() {
+        return latest;
     }
 
-    @Override
-    public void close() {
+    void close() {
         activity.stop();
     }
 
@@ -68,6 +68,7 @@ final class PeerReader implements StreamSource {
                 ? host.inbound()
                         .run(
                                 Budget.Use.REBUILD,
+                                replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
                                 () -> activity.start(() -> fetch(true)),
                                 done -> done.answer().feed().getChunk().size())
@@ -83,6 +84,7 @@ final class PeerReader implements StreamSource {
                         .setPartition(replica.id().partition())
                         .setFrom(replica.position())
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
+                        .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
                         .setRebuild(bulk))
                 .build();
         long sentMs = host.nowMs();
@@ -97,8 +99,10 @@ final class PeerReader implements StreamSource {
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
-        return replica.change(
-                activity, lane.work(), () -> new Step(answer, replica.writer().write(parse(answer))));
+        return replica.change(activity, lane.work(), () -> {
+            host.room().takeForStream(answer.feed().getChunk().size());
+            return new Step(answer, replica.writer().write(parse(answer)));
+        });
     }
 
     private static FeedChunk parse(Answer answer) {
@@ -136,7 +140,11 @@ final class PeerReader implements StreamSource {
     private void failed(TarnException failure) {
         if (failure.code() == ErrorCode.OVERLOADED) {
             activity.after(RETRY_MS, this::next);
+        } else if (failure.code() == ErrorCode.CONFLICT && leader) {
+            // A fresh peer has what the log has now, so it is this replica's records that the log has lost.
+            replica.halt(Halt.logLost(address() + " follows it, and has another history. " + failure.getMessage()));
         } else {
+            replica.troubles().note("can't take the feed of " + address(), failure.getMessage());
             onEnd.accept(Ending.FAILED);
         }
     }

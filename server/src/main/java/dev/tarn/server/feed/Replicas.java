@@ -5,13 +5,14 @@ import dev.tarn.proto.Placement;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.StreamStore;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,30 +24,36 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens, replaces and drops this server's replicas, so that they match the control state. It lives on the loop. */
+/** Opens and closes this server's replicas, so that they match the control state. It lives on the loop. */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-    private static final long RETRY_MS = 1_000;
 
     /** Past this a lag shows an outage, which slower copies would not cure. */
     private static final long OUTAGE_LAG_MS = 10_000;
 
-    private final Host host;
-    private final Resources resources;
-    private final Activity activity;
-    private final NavigableMap<ReplicaId, HostedReplica> open = new TreeMap<>();
-    /** Those whose directories are being opened or deleted. */
-    private final Set<ReplicaId> inTransit = new HashSet<>();
+    private static final int HEAP_SHARES = 8;
+    private static final int SMALLEST_CHUNK_BYTES = 32 << 10;
 
+    private final Host host;
+    private final Activity activity;
+    private final Sweeper sweeper;
+    private final long startedMs;
+    private final NavigableMap<ReplicaId, HostedReplica> hosted = new TreeMap<>();
+    private final NavigableMap<ReplicaId, Dataset> assigned = new TreeMap<>();
+    private final Set<ReplicaId> closing = new HashSet<>();
     private Map<String, Dataset> datasets = Map.of();
-    private NavigableMap<ReplicaId, Dataset> assigned = new TreeMap<>();
-    private boolean swept;
+    /** Why the catalog lacks the latest state, if it does. */
+    private String unpublished = "";
+
+    private boolean publishDue;
+    private boolean controlKnown;
 
     public Replicas(Host host) {
         this.host = host;
-        resources = host.resources();
-        activity = new Activity(resources.loop());
-        new Upkeep(resources, open, activity).start();
+        activity = new Activity(host.resources().loop());
+        sweeper = new Sweeper(host, activity, id -> hosted.containsKey(id) || closing.contains(id), this::openAssigned);
+        startedMs = host.nowMs();
+        new Upkeep(host.resources(), hosted, activity).start();
     }
 
     /** Follows the host's state, which lacks nothing saved before the given time. Cheap when little has changed. */
@@ -56,194 +63,170 @@ public final class Replicas {
         }
         Map<String, Dataset> latest = host.state().get().getDatasetsMap();
         if (!latest.equals(datasets)) {
-            datasets = latest;
-            assigned = assignments();
-            reconcile();
+            reconcile(latest);
         }
-        host.catalog().confirmCurrent(control.asOfMs());
-        if (!swept && control.known()) {
-            sweep();
+        if (unpublished.isEmpty()) {
+            host.catalog().confirmCurrent(control.asOfMs());
+        }
+        controlKnown = control.known();
+        // A state that a stale peer has handed on may be older than this disk.
+        if (control.asOfMs() >= startedMs) {
+            sweeper.start();
         }
     }
 
-    private NavigableMap<ReplicaId, Dataset> assignments() {
-        NavigableMap<ReplicaId, Dataset> mine = new TreeMap<>();
-        String name = host.node().name();
-        for (Dataset dataset : datasets.values()) {
-            for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
-                Placement placement = States.placement(dataset, host.node().region(), partition);
-                if (placement.getReplicasList().contains(name)
-                        || placement.getJoiningList().contains(name)) {
-                    mine.put(new ReplicaId(dataset.getId(), partition), dataset);
-                }
+    /** Looks only at the datasets that have changed. */
+    private void reconcile(Map<String, Dataset> latest) {
+        Map<String, Dataset> before = datasets;
+        datasets = latest;
+        before.forEach((name, dataset) -> {
+            if (!dataset.equals(latest.get(name))) {
+                replicasOf(assigned, dataset).clear();
+            }
+        });
+        latest.forEach((name, dataset) -> {
+            if (!dataset.equals(before.get(name))) {
+                assign(dataset);
+            }
+        });
+        for (HostedReplica replica : List.copyOf(hosted.values())) {
+            if (!assigned.containsKey(replica.id())) {
+                drop(replica);
             }
         }
-        return mine;
+        if (!latest.keySet().containsAll(before.keySet())) {
+            sweeper.sweepSoon();
+        }
+        openAssigned();
+        publish();
     }
 
-    private void reconcile() {
-        for (HostedReplica replica : List.copyOf(open.values())) {
-            Dataset dataset = assigned.get(replica.id());
-            if (dataset == null) {
-                drop(replica);
-            } else {
+    private void assign(Dataset dataset) {
+        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            if (placedOn(host.node(), dataset, partition)) {
+                assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
+            }
+        }
+        replicasOf(hosted, dataset).forEach((id, replica) -> {
+            if (assigned.containsKey(id)) {
                 replica.update(dataset);
             }
-        }
-        assigned.keySet().forEach(this::openIfAssigned);
-        publish();
-    }
-
-    private void publish() {
-        host.catalog()
-                .publish(
-                        datasets.values(),
-                        open.values().stream().map(HostedReplica::view).toList());
-    }
-
-    /** Deletes what was dropped while the server was down. A saved state may be too old to say what that is. */
-    private void sweep() {
-        swept = true;
-        Set<Path> wanted = new HashSet<>();
-        assigned.forEach((id, dataset) -> {
-            wanted.add(host.disk().streamDir(id));
-            States.neededPushes(dataset).forEach(push -> wanted.add(host.disk().baseDir(id, push.getId())));
         });
-        host.disk().foundAtStart().forEach((id, stores) -> {
-            if (assigned.containsKey(id)) {
-                stores.stream().filter(store -> !wanted.contains(store)).forEach(this::discardStore);
-            } else if (inTransit.add(id)) {
-                discard(id);
+    }
+
+    private static <T> Map<ReplicaId, T> replicasOf(NavigableMap<ReplicaId, T> all, Dataset dataset) {
+        return all.subMap(new ReplicaId(dataset.getId(), 0), new ReplicaId(dataset.getId(), Integer.MAX_VALUE));
+    }
+
+    static boolean placedOn(NodeConfig node, Dataset dataset, int partition) {
+        Placement placement = States.placement(dataset, node.region(), partition);
+        return placement.getReplicasList().contains(node.name())
+                || placement.getJoiningList().contains(node.name());
+    }
+
+    /** Whether a store could not be opened because it is another's, or a newer release's. */
+    static boolean mustBeLeftAlone(TarnException failure) {
+        return failure.code() == ErrorCode.CONFLICT || failure.code() == ErrorCode.NEWER_FORMAT;
+    }
+
+    private void openAssigned() {
+        assigned.forEach((id, dataset) -> {
+            if (!hosted.containsKey(id) && !closing.contains(id) && !sweeper.deleting(id)) {
+                hosted.put(id, new HostedReplica(this, host, activity, id, dataset));
+                host.onNews().run();
             }
         });
-    }
-
-    private void discardStore(Path store) {
-        activity.when(
-                activity.run(resources.slowWork(), () -> host.disk().discard(store)),
-                done -> {},
-                cause -> LOG.warn("Can't delete a base: {}", cause.getMessage()));
-    }
-
-    private void openIfAssigned(ReplicaId id) {
-        if (!assigned.containsKey(id) || open.containsKey(id) || !inTransit.add(id)) {
-            return;
-        }
-        Path dir = host.disk().streamDir(id);
-        activity.call(
-                        resources.slowWork(),
-                        () -> StreamStore.open(dir, resources.sizes().segment()))
-                .whenComplete((stream, failure) -> {
-                    if (failure != null) {
-                        notOpened(id, TarnException.from(failure));
-                    } else {
-                        opened(id, stream);
-                    }
-                });
-    }
-
-    private void opened(ReplicaId id, StreamStore stream) {
-        Dataset dataset = assigned.get(id);
-        if (activity.stopped() || dataset == null) {
-            stream.close();
-            discard(id);
-            return;
-        }
-        inTransit.remove(id);
-        HostedReplica replica = new HostedReplica(
-                host, id, dataset, stream, cause -> resources.loop().execute(() -> replace(id, stream, cause)));
-        open.put(id, replica);
-        replica.start();
-        host.onNews().run();
-        publish();
-    }
-
-    private void notOpened(ReplicaId id, TarnException failure) {
-        if (activity.stopped()) {
-            return;
-        }
-        if (failure.code() == ErrorCode.CORRUPT) {
-            noteDamage("A replica", failure.getMessage());
-            discard(id);
-        } else if (failure.code() == ErrorCode.NEWER_FORMAT) {
-            // It stays in transit, so nothing opens or deletes it.
-            LOG.error("The replica in {} is left as it is: {}", host.disk().replicaDir(id), failure.getMessage());
-            host.count(Count.HALTED_REPLICAS, 1);
-        } else {
-            LOG.warn("Can't open a replica: {}", failure.getMessage());
-            activity.after(RETRY_MS, () -> arrived(id));
-        }
-    }
-
-    private void replace(ReplicaId id, StreamStore damaged, String cause) {
-        get(id).filter(replica -> replica.stream().equals(damaged) && !activity.stopped())
-                .ifPresent(replica -> {
-                    noteDamage(replica.toString(), cause);
-                    drop(replica);
-                    publish();
-                });
-    }
-
-    private void noteDamage(String replica, String cause) {
-        LOG.warn("{} is discarded, and will be copied again: {}", replica, cause);
-        host.count(Count.CORRUPT_REPLICAS, 1);
     }
 
     private void drop(HostedReplica replica) {
-        open.remove(replica.id());
+        hosted.remove(replica.id());
+        closing.add(replica.id());
         host.onNews().run();
-        inTransit.add(replica.id());
-        replica.stop()
-                .thenRunAsync(replica::closeFiles, resources.slowWork())
-                .whenCompleteAsync((done, failure) -> discard(replica.id()), resources.loop());
+        Runnable closed = () -> {
+            closing.remove(replica.id());
+            sweeper.sweepSoon();
+            if (assigned.containsKey(replica.id())) {
+                openAssigned();
+            }
+        };
+        activity.when(replica.close(), done -> closed.run(), failure -> closed.run());
     }
 
-    private void discard(ReplicaId id) {
-        activity.when(
-                activity.run(
-                        resources.slowWork(),
-                        () -> host.disk().discard(host.disk().replicaDir(id))),
-                done -> arrived(id),
-                cause -> {
-                    LOG.warn("Can't delete a replica: {}", cause.getMessage());
-                    activity.after(RETRY_MS, () -> discard(id));
-                });
+    /** Some files are no longer in use. */
+    void sweepSoon() {
+        sweeper.sweepSoon();
     }
 
-    private void arrived(ReplicaId id) {
-        inTransit.remove(id);
-        openIfAssigned(id);
+    /** The size of a chunk of the live feed, such that one for each replica fits in a share of the heap. */
+    int liveChunkBytes() {
+        Resources resources = host.resources();
+        long share = resources.machine().heapBytes() / HEAP_SHARES / Math.max(1, hosted.size());
+        return (int) Math.min(resources.sizes().liveChunk(), Math.max(SMALLEST_CHUNK_BYTES, share));
+    }
+
+    /** Replicas that open together share one new catalog. */
+    void publishSoon() {
+        if (!publishDue) {
+            publishDue = true;
+            activity.after(0, this::publish);
+        }
+    }
+
+    private void publish() {
+        publishDue = false;
+        List<Replica> views = hosted.values().stream()
+                .flatMap(replica -> replica.openView().stream())
+                .toList();
+        try {
+            host.catalog().publish(datasets.values(), views);
+            unpublished = "";
+        } catch (RuntimeException e) {
+            LOG.error("Can't apply the control state. Reads go on with an earlier one, and a lag that grows", e);
+            unpublished = Troubles.shorten("It can't apply the control state: " + e);
+        }
     }
 
     Optional<HostedReplica> get(ReplicaId id) {
-        return Optional.ofNullable(open.get(id));
+        return Optional.ofNullable(hosted.get(id));
     }
 
-    /** Whether it has a current state, and each replica that the state gives it serves the current version. */
+    /** Whether each replica that the state gives it serves the current version. One that has halted never will. */
     public boolean allServing() {
-        return swept
-                && open.size() == assigned.size()
-                && open.values().stream().allMatch(HostedReplica::servesCurrentVersion);
+        return (controlKnown || host.logLost().get().isPresent())
+                && hosted.size() == assigned.size()
+                && hosted.values().stream().allMatch(replica -> replica.halted() || replica.servesCurrentVersion());
     }
 
     /** Whether a replica that serves is falling behind its live stream. */
     public boolean lagging() {
-        return open.values().stream()
-                .filter(replica -> replica.view().serving())
+        return hosted.values().stream()
+                .filter(replica -> replica.openView().filter(Replica::serving).isPresent())
                 .anyMatch(replica -> replica.lagMs() > Timing.STALE_MS && replica.lagMs() < OUTAGE_LAG_MS);
     }
 
+    /** Judges which datasets have outgrown the server. */
+    public void shareRoom() {
+        Map<Long, Room.Use> uses = new HashMap<>();
+        hosted.forEach((id, replica) -> replica.openView()
+                .map(Replica::stream)
+                .ifPresent(store -> uses.merge(id.datasetId(), new Room.Use(store.diskBytes(), 0), Room.Use::plus)));
+        host.room().judge(uses);
+    }
+
     public void describe(ServerReport.Builder report) {
-        for (HostedReplica replica : open.values()) {
-            report.addReplicas(replica.report()).addAllFailedPushes(replica.failedPushes());
+        for (HostedReplica replica : hosted.values()) {
+            report.addReplicas(ReplicaReports.of(replica))
+                    .addAllFailedPushes(replica.bases().failedPushes());
+        }
+        report.addAllTroubles(sweeper.troubles());
+        if (!unpublished.isEmpty()) {
+            report.addTroubles(unpublished);
         }
     }
 
     /** Completes once every job has ended and every file is closed. */
     public CompletableFuture<Void> close() {
-        CompletableFuture<?>[] closing = open.values().stream()
-                .map(replica -> replica.stop().thenRunAsync(replica::closeFiles, resources.slowWork()))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(activity.stop(), CompletableFuture.allOf(closing));
+        hosted.values().forEach(HostedReplica::close);
+        return activity.stop();
     }
 }

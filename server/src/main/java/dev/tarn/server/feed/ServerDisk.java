@@ -15,6 +15,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.server.replica.ReplicaId;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,10 +24,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,10 +42,18 @@ public final class ServerDisk implements AutoCloseable {
     private static final int FORMAT = 1;
     private static final Pattern OWNER_FORMAT = Pattern.compile("format ([0-9]{1,9})");
     private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
+    private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
+    private static final String ORIGIN = "origin.";
+    private static final String HALTED = "halted";
 
     private final Path dir;
     private final FileChannel lock;
-    private final Map<ReplicaId, List<Path>> foundAtStart = new TreeMap<>();
+    private volatile long limitBytes;
+
+    /** A replica's directory: the pushes whose bases it has, and whether a halt is noted in it. */
+    record Stored(ReplicaId id, List<Long> pushes, boolean halted) {}
+
+    record Space(long totalBytes, long freeBytes) {}
 
     private ServerDisk(Path dir, FileChannel lock) {
         this.dir = dir;
@@ -59,7 +68,6 @@ public final class ServerDisk implements AutoCloseable {
                 disk.takeLock();
                 disk.claim("format " + FORMAT + ", node " + node + " of cluster " + clusterId);
                 deleteTree(disk.trash());
-                disk.takeStock();
                 return disk;
             } catch (IOException | RuntimeException e) {
                 disk.close();
@@ -131,12 +139,32 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    public long freeBytes() {
-        return dir.toFile().getUsableSpace();
+    /** Treats the directory as a disk of that size, unless it is 0. */
+    public void limitTo(long bytes) {
+        limitBytes = bytes;
+    }
+
+    Space space() {
+        File root = dir.toFile();
+        return limitBytes == 0
+                ? new Space(root.getTotalSpace(), root.getUsableSpace())
+                : new Space(limitBytes, Math.clamp(limitBytes - bytesUnder(root), 0, root.getUsableSpace()));
+    }
+
+    /** Files may vanish meanwhile, which this API takes for a length of 0. */
+    private static long bytesUnder(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(ServerDisk::bytesUnder).sum();
     }
 
     Path replicaDir(ReplicaId id) {
-        return dir.resolve("replicas").resolve(HexFormat.of().toHexDigits(id.datasetId()) + "-" + id.partition());
+        return dir.resolve("replicas").resolve(nameOf(id));
+    }
+
+    private static String nameOf(ReplicaId id) {
+        return HexFormat.of().toHexDigits(id.datasetId()) + "-" + id.partition();
     }
 
     Path streamDir(ReplicaId id) {
@@ -147,33 +175,103 @@ public final class ServerDisk implements AutoCloseable {
         return replicaDir(id).resolve("base-" + HexFormat.of().toHexDigits(pushId));
     }
 
-    /** Moves a directory aside before deleting it, so that a crash can't leave half a store in its place. */
-    synchronized void discard(Path store) {
+    /** Makes a stream store's directory ready to be opened. Throws CONFLICT if it holds another store. */
+    Path claimStream(ReplicaId id) {
+        return claimStore(streamDir(id), nameOf(id));
+    }
+
+    /** The same for a base. */
+    Path claimBase(ReplicaId id, long pushId) {
+        return claimStore(baseDir(id, pushId), nameOf(id) + "." + HexFormat.of().toHexDigits(pushId));
+    }
+
+    /** A store names what it came from by the name of an empty file, which can't be torn. One that has none gets it. */
+    private static Path claimStore(Path store, String origin) {
         try {
-            deleteTree(trash());
-            if (Files.exists(store)) {
-                Files.move(store, trash(), StandardCopyOption.ATOMIC_MOVE);
-                deleteTree(trash());
+            Path own = Files.createDirectories(store).resolve(ORIGIN + origin);
+            for (Path file : children(store)) {
+                String name = file.getFileName().toString();
+                if (name.startsWith(ORIGIN) && !file.equals(own)) {
+                    throw new TarnException(
+                            ErrorCode.CONFLICT,
+                            store + " holds the files of " + name.substring(ORIGIN.length()) + ", not of " + origin
+                                    + ". Stop the server, and put them back or delete them");
+                }
+            }
+            if (!Files.exists(own)) {
+                Files.createFile(own);
+            }
+            return store;
+        } catch (IOException e) {
+            throw failure("use", store, e);
+        }
+    }
+
+    void noteHalt(ReplicaId id, String cause) {
+        Path file = replicaDir(id).resolve(HALTED);
+        try {
+            if (!Files.exists(file)) {
+                replace(file, (cause + "\n").getBytes(UTF_8));
             }
         } catch (IOException e) {
-            throw failure("delete", store, e);
+            throw failure("write", file, e);
         }
     }
 
-    /** The replicas that were on disk when it was opened, each with the directories of its stores. */
-    Map<ReplicaId, List<Path>> foundAtStart() {
-        return foundAtStart;
+    /** Why the replica halted in an earlier run, if it did. */
+    Optional<String> notedHalt(ReplicaId id) {
+        Path file = replicaDir(id).resolve(HALTED);
+        try {
+            return Files.exists(file)
+                    ? Optional.of(new String(Files.readAllBytes(file), UTF_8).strip())
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw failure("read", file, e);
+        }
     }
 
-    private void takeStock() throws IOException {
-        for (Path replica : children(dir.resolve("replicas"))) {
-            Matcher name = REPLICA_DIR.matcher(replica.getFileName().toString());
-            if (name.matches()) {
-                foundAtStart.put(
-                        new ReplicaId(HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2))),
-                        children(replica));
+    void discard(Path store) {
+        discard(List.of(store));
+    }
+
+    /** Moves each directory aside before deleting it, so that a crash can't leave half a store in its place. */
+    synchronized void discard(List<Path> stores) {
+        try {
+            deleteTree(trash());
+            for (Path store : stores) {
+                if (Files.exists(store)) {
+                    Files.move(store, trash(), StandardCopyOption.ATOMIC_MOVE);
+                    deleteTree(trash());
+                }
             }
+        } catch (IOException e) {
+            throw failure("delete in", dir, e);
         }
+    }
+
+    synchronized List<Stored> replicas() {
+        List<Stored> found = new ArrayList<>();
+        try {
+            for (Path replica : children(dir.resolve("replicas"))) {
+                Matcher name = REPLICA_DIR.matcher(replica.getFileName().toString());
+                if (name.matches() && Files.isDirectory(replica)) {
+                    ReplicaId id = new ReplicaId(
+                            HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2)));
+                    found.add(new Stored(id, pushesIn(replica), Files.exists(replica.resolve(HALTED))));
+                }
+            }
+        } catch (IOException e) {
+            throw failure("list", dir, e);
+        }
+        return found;
+    }
+
+    private static List<Long> pushesIn(Path replica) throws IOException {
+        return children(replica).stream()
+                .map(store -> BASE_DIR.matcher(store.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(name -> HexFormat.fromHexDigitsToLong(name.group(1)))
+                .toList();
     }
 
     @Override
@@ -197,6 +295,9 @@ public final class ServerDisk implements AutoCloseable {
         Path next = file.resolveSibling(file.getFileName() + ".next");
         Files.write(next, content, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel parent = FileChannel.open(file.resolveSibling("."))) {
+            parent.force(true);
+        }
     }
 
     private static List<Path> children(Path parent) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import com.google.common.collect.Collections2;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
@@ -49,21 +50,30 @@ final class Upkeep {
     }
 
     private CompletableFuture<Boolean> compact(HostedReplica replica) {
+        if (!working(replica)) {
+            return CompletableFuture.completedFuture(false);
+        }
         StreamStore stream = replica.stream();
-        return replica.use(replica.activity(), resources.slowWork(), () -> stream.needsCompaction() && stream.compact())
+        return replica.change(
+                        replica.activity(), resources.slowWork(), () -> stream.needsCompaction() && stream.compact())
                 .exceptionally(failure -> false);
+    }
+
+    /** A halted replica's files are left just as they are. */
+    private static boolean working(HostedReplica replica) {
+        return !replica.halted() && replica.openView().isPresent();
     }
 
     private void scrubAll() {
         Deque<Scrub> stores = new ArrayDeque<>();
-        for (HostedReplica replica : replicas.values()) {
+        for (HostedReplica replica : Collections2.filter(replicas.values(), Upkeep::working)) {
             StreamStore stream = replica.stream();
             long end = replica.position();
             stores.add(new Scrub(replica, replica.activity(), cursor -> {
                 FeedChunk chunk = stream.readFeed(cursor, SCRUB_STEP_BYTES);
                 return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
             }));
-            for (HostedBase hosted : replica.wholeBases()) {
+            for (HostedBase hosted : replica.bases().whole()) {
                 Base base = hosted.whole().orElseThrow();
                 stores.add(new Scrub(replica, hosted.activity(), cursor -> base.scrub(cursor, SCRUB_STEP_BYTES)));
             }

@@ -1,6 +1,7 @@
 package dev.tarn.server.replica;
 
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.store.Base;
 import dev.tarn.store.StreamStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,17 +11,20 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private final ReplicaId id;
     private final StreamStore stream;
-    private final Consumer<String> onCorrupt;
+    private final Consumer<Damage> onDamage;
     private final Freshness freshness = new Freshness();
     private volatile HeldVersion[] versions = {};
     private volatile boolean caughtUp;
     private volatile boolean stopped;
 
-    /** {@code onCorrupt} is called on the thread that found the damage, perhaps more than once. */
-    public Replica(ReplicaId id, StreamStore stream, Consumer<String> onCorrupt) {
+    /** Damage in a base or, if that is null, in the stream store. */
+    public record Damage(Replica replica, @Nullable Base base, String cause) {}
+
+    /** {@code onDamage} is called on the thread that found the damage, perhaps more than once. */
+    public Replica(ReplicaId id, StreamStore stream, Consumer<Damage> onDamage) {
         this.id = id;
         this.stream = stream;
-        this.onCorrupt = onCorrupt;
+        this.onDamage = onDamage;
     }
 
     public ReplicaId id() {
@@ -54,12 +58,17 @@ public final class Replica {
         return freshness.asOfMs();
     }
 
-    /** Stops it at once. Its files are then discarded, and copied again. */
+    /** Stops it at once. Its stream store is then discarded, and copied again. */
     public void reportCorrupt(String cause) {
         if (!stopped) {
             stopped = true;
-            onCorrupt.accept(cause);
+            onDamage.accept(new Damage(this, null, cause));
         }
+    }
+
+    /** Has one base discarded and copied again. Versions that don't need it are served meanwhile. */
+    public void reportDamage(Base base, String cause) {
+        onDamage.accept(new Damage(this, base, cause));
     }
 
     public Freshness freshness() {

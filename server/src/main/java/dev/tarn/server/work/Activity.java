@@ -12,25 +12,57 @@ import org.jspecify.annotations.Nullable;
 /**
  * A chain of callbacks on a loop that can be abandoned. Once it or its parent has stopped, none of its callbacks
  * runs, so a reply that arrives after a change of role can do no harm. Call it on the loop alone.
+ *
+ * <p>A callback that throws has broken its chain, and <em>crashes</em> the
+ * activity. That goes to the nearest handler above it, or else to the loop.
  */
 public final class Activity {
     private final Loop loop;
     private final @Nullable Activity parent;
+    private final Consumer<Throwable> onCrash;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private boolean stopped;
     private int jobs;
 
     public Activity(Loop loop) {
-        this(loop, null);
+        this(
+                loop,
+                null,
+                cause -> loop.execute(() -> {
+                    throw new IllegalStateException("A callback failed", cause);
+                }));
     }
 
-    private Activity(Loop loop, @Nullable Activity parent) {
+    private Activity(Loop loop, @Nullable Activity parent, Consumer<Throwable> onCrash) {
+        this.onCrash = onCrash;
         this.loop = loop;
         this.parent = parent;
     }
 
     public Activity child() {
-        return new Activity(loop, this);
+        return child(onCrash);
+    }
+
+    public Activity child(Consumer<Throwable> crashHandler) {
+        return new Activity(loop, this, crashHandler);
+    }
+
+    public void crash(Throwable cause) {
+        if (!stopped()) {
+            onCrash.accept(cause);
+        }
+    }
+
+    /** Runs a callback now, unless this has stopped. */
+    public void guard(Runnable task) {
+        if (!stopped()) {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                // The task may have stopped this very activity before it failed.
+                onCrash.accept(e);
+            }
+        }
     }
 
     public boolean stopped() {
@@ -44,38 +76,47 @@ public final class Activity {
         return ended;
     }
 
-    /** Hands the outcome to one of the two on the loop. What {@code done} throws goes to {@code failed}. */
+    /** Stops, and runs a last job once all others have ended. Those above it count that as a job of their own. */
+    public CompletableFuture<Boolean> stopThen(Executor executor, Runnable job) {
+        if (parent != null) {
+            parent.count(1);
+        }
+        return stop().thenRunAsync(job, executor)
+                .thenApply(done -> true)
+                .whenCompleteAsync(
+                        (done, failure) -> {
+                            if (parent != null) {
+                                parent.count(-1);
+                            }
+                        },
+                        loop);
+    }
+
+    /** Hands the outcome to one of the two on the loop. A TarnException from {@code done} goes to {@code failed}. */
     public <T> void when(CompletableFuture<T> future, Consumer<T> done, Consumer<TarnException> failed) {
         future.whenCompleteAsync(
-                (value, failure) -> {
-                    if (stopped()) {
-                        return;
-                    }
+                (value, failure) -> guard(() -> {
                     if (failure != null) {
                         failed.accept(TarnException.from(failure));
                         return;
                     }
                     try {
                         done.accept(value);
-                    } catch (RuntimeException e) {
-                        failed.accept(TarnException.from(e));
+                    } catch (TarnException e) {
+                        failed.accept(e);
                     }
-                },
+                }),
                 loop);
     }
 
     public void after(long delayMs, Runnable task) {
-        loop.schedule(delayMs, () -> {
-            if (!stopped()) {
-                task.run();
-            }
-        });
+        loop.schedule(delayMs, () -> guard(task));
     }
 
     /** Runs the task now, and then each period. */
     public void repeat(long periodMs, Runnable task) {
         after(periodMs, () -> repeat(periodMs, task));
-        task.run();
+        guard(task);
     }
 
     /** Starts something unless this has stopped. */

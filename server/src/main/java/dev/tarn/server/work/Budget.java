@@ -3,15 +3,13 @@ package dev.tarn.server.work;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
  * Admits the steps of bulk copies in one direction: a few at a time, at a byte rate that falls while reads or the
- * live stream suffer. Rebuilds go before pushes, and neither starves. Call it on the loop alone.
+ * live stream suffer. Rebuilds go before pushes, and neither starves; datasets take turns. Call it on the loop alone.
  */
 public final class Budget {
     private static final long FEWEST_STEPS_PER_SECOND = 16;
@@ -40,8 +38,8 @@ public final class Budget {
     private final boolean unlimited;
     private final int stepBytes;
     private final long slowestBytesPerSecond;
-    private final Deque<Runnable> rebuilds = new ArrayDeque<>();
-    private final Deque<Runnable> pushes = new ArrayDeque<>();
+    private final FairQueue<Runnable> rebuilds = new FairQueue<>();
+    private final FairQueue<Runnable> pushes = new FairQueue<>();
     private volatile long bytesPerSecond = FASTEST_BYTES_PER_SECOND;
     private int running;
     private int rebuildStepsInARow;
@@ -60,15 +58,15 @@ public final class Budget {
 
     /** Starts the step when its turn comes, and charges what it moved. Fails with OVERLOADED after the patience. */
     public <T> CompletableFuture<T> run(
-            Use use, long patienceMs, Supplier<CompletableFuture<T>> step, ToLongFunction<T> bytes) {
+            Use use, long datasetId, long patienceMs, Supplier<CompletableFuture<T>> step, ToLongFunction<T> bytes) {
         if (unlimited || use == Use.RESCUE) {
             return step.get();
         }
-        Deque<Runnable> queue = use == Use.REBUILD ? rebuilds : pushes;
+        FairQueue<Runnable> queue = use == Use.REBUILD ? rebuilds : pushes;
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         Runnable admit = () -> turn.complete(true);
         Loop.Timer timer = loop.schedule(patienceMs, () -> {
-            queue.remove(admit);
+            queue.remove(datasetId, admit);
             turn.completeExceptionally(new TarnException(ErrorCode.OVERLOADED, "The budget for copies is used up"));
         });
         CompletableFuture<T> result = turn.thenCompose(admitted -> {
@@ -76,7 +74,7 @@ public final class Budget {
             return turn.thenCompose(_ -> step.get())
                     .whenCompleteAsync((value, failure) -> ended(failure == null ? bytes.applyAsLong(value) : 0), loop);
         });
-        queue.add(admit);
+        queue.add(datasetId, admit);
         admitNext();
         return result;
     }

@@ -23,7 +23,22 @@ public record Resources(
         Executor slowWork,
         MeterRegistry meters,
         boolean unlimitedBudgets,
-        Sizes sizes) {
+        Sizes sizes,
+        Machine machine) {
+
+    /**
+     * The process, and what it may use.
+     *
+     * @param processId random, and new at each start
+     * @param diskBytes the most that the server's directory may hold, or 0 for as much as its disk does
+     * @param indexBytes the memory beside the heap that stream stores may take
+     */
+    public record Machine(long processId, long diskBytes, long heapBytes, long indexBytes) {
+        /** For tests and simulations, whose results must not depend on where they run. */
+        public static Machine roomy(long processId) {
+            return new Machine(processId, 0, 1L << 40, 1L << 40);
+        }
+    }
 
     /** A way to other nodes, and threads for short blocking jobs. */
     public record Lane(Transport transport, Executor work) {}

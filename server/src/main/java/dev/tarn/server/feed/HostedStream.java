@@ -1,0 +1,76 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.server.replica.Replica;
+import dev.tarn.server.work.Activity;
+import dev.tarn.store.StreamStore;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** One opening of a replica's stream store. All of it is replaced together when the store proves damaged. */
+final class HostedStream {
+    private static final int PENDING_FRESHNESS_MARKS = 64;
+
+    final Replica view;
+    final StreamWriter writer;
+    /** Of the jobs that use the store. */
+    final Activity activity;
+    /** Of what moves the store on, which a halt ends. */
+    final Activity feeding;
+
+    /** The freshness that holds once the stream reaches each position. */
+    private final NavigableMap<Long, Long> freshOnceAt = new TreeMap<>();
+
+    private boolean trimming;
+
+    HostedStream(Replica view, Activity activity) {
+        this.view = view;
+        this.activity = activity;
+        feeding = activity.child();
+        writer = new StreamWriter(view.stream());
+    }
+
+    StreamStore store() {
+        return view.stream();
+    }
+
+    long position() {
+        return store().state().position();
+    }
+
+    void freshOnceAt(long position, long asOfMs) {
+        if (freshOnceAt.size() >= PENDING_FRESHNESS_MARKS) {
+            freshOnceAt.pollLastEntry();
+        }
+        freshOnceAt.merge(position, asOfMs, Math::max);
+    }
+
+    /** Takes the freshness that its position has earned. */
+    void advanced(long nowMs) {
+        NavigableMap<Long, Long> reached = freshOnceAt.headMap(position(), true);
+        reached.values().forEach(view.freshness()::advanceTo);
+        reached.clear();
+        if (nowMs - view.freshAsOfMs() <= Timing.STALE_MS) {
+            view.markCaughtUp();
+        }
+    }
+
+    /** Lets go of what lies below the dataset's trim mark. */
+    void trim(HostedReplica replica) {
+        long mark = replica.dataset().getTrim(view.id().partition());
+        if (trimming || feeding.stopped() || mark <= store().state().trim()) {
+            return;
+        }
+        trimming = true;
+        Runnable again = () -> {
+            trimming = false;
+            trim(replica);
+        };
+        feeding.when(
+                replica.change(feeding, replica.host().resources().live().work(), () -> {
+                    writer.trim(mark);
+                    return true;
+                }),
+                done -> again.run(),
+                failure -> feeding.after(LogReader.HEARTBEAT_MS, again));
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares out a server's disk and memory.
+ *
+ * <p>A reserve of the disk is kept for compaction, which must write before it can free. Streams stop at the reserve,
+ * and bases a little before it. Long before that, a dataset has <em>outgrown</em> the server once its stream takes more
+ * than four times what is left, and its writes are refused. One dataset alone thus gets four fifths of the room, and
+ * there is always some left for the others. Switches share their buffers by the same rule, a dynamic threshold.
+ *
+ * <p>Any thread may take room. The other methods run on the loop.
+ */
+public final class Room {
+    private static final long LARGEST_RESERVE_BYTES = 512L << 20;
+    private static final int RESERVE_DIVISOR = 8;
+    private static final int OUTGROWN_FACTOR = 4;
+    /** Lower, so that a verdict doesn't change with each compaction. */
+    private static final int RECOVERED_FACTOR = 3;
+
+    private static final long STALLED_FOR_MS = 3_000;
+
+    private final ServerDisk disk;
+    private final LongSupplier clockMs;
+    private final long memoryBytes;
+    /** Above the reserve: as last measured, less what has been taken since. */
+    private final AtomicLong spareBytes = new AtomicLong();
+
+    private volatile long freeBytes;
+    private volatile long reserveBytes;
+    private volatile long streamsStalledUntilMs = Long.MIN_VALUE;
+    private volatile long basesStalledUntilMs = Long.MIN_VALUE;
+    private Map<Long, String> outgrown = Map.of();
+
+    /** What a dataset's stream stores take on this server. */
+    record Use(long diskBytes, long memoryBytes) {
+        Use plus(Use other) {
+            return new Use(diskBytes + other.diskBytes, memoryBytes + other.memoryBytes);
+        }
+    }
+
+    /** @param memoryBytes for all stream stores together */
+    public Room(ServerDisk disk, long memoryBytes, LongSupplier clockMs) {
+        this.disk = disk;
+        this.memoryBytes = memoryBytes;
+        this.clockMs = clockMs;
+        measure();
+    }
+
+    /** Blocks. */
+    public void measure() {
+        ServerDisk.Space space = disk.space();
+        reserveBytes = Math.min(LARGEST_RESERVE_BYTES, space.totalBytes() / RESERVE_DIVISOR);
+        freeBytes = space.freeBytes();
+        spareBytes.set(freeBytes - reserveBytes);
+    }
+
+    /** Throws UNAVAILABLE if there is too little. */
+    void takeForStream(long bytes) {
+        if (!take(bytes, 0)) {
+            streamsStalledUntilMs = clockMs.getAsLong() + STALLED_FOR_MS;
+            throw full();
+        }
+    }
+
+    /** Throws UNAVAILABLE if there is too little. */
+    void takeForBase(long bytes) {
+        if (!take(bytes, reserveBytes / 2)) {
+            basesStalledUntilMs = clockMs.getAsLong() + STALLED_FOR_MS;
+            throw full();
+        }
+    }
+
+    private boolean take(long bytes, long leaving) {
+        return spareBytes.getAndUpdate(spare -> spare - bytes >= leaving ? spare - bytes : spare) - bytes >= leaving;
+    }
+
+    private TarnException full() {
+        return new TarnException(
+                ErrorCode.UNAVAILABLE,
+                "The server's disk is full: it has " + (freeBytes >> 20) + " MiB free, and keeps "
+                        + (reserveBytes >> 20) + " MiB for compaction");
+    }
+
+    /** Judges each dataset, by its id. */
+    void judge(Map<Long, Use> uses) {
+        long spareMemory =
+                memoryBytes - uses.values().stream().mapToLong(Use::memoryBytes).sum();
+        Map<Long, String> verdicts = new HashMap<>();
+        uses.forEach((dataset, use) -> {
+            int factor = outgrown.containsKey(dataset) ? RECOVERED_FACTOR : OUTGROWN_FACTOR;
+            if (use.diskBytes() / factor > spareBytes.get()) {
+                verdicts.put(dataset, "disk");
+            } else if (use.memoryBytes() / factor > spareMemory) {
+                verdicts.put(dataset, "memory");
+            }
+        });
+        outgrown = verdicts;
+    }
+
+    /** "disk", "memory" or nothing. */
+    String outgrown(long datasetId) {
+        return outgrown.getOrDefault(datasetId, "");
+    }
+
+    boolean streamsStalled() {
+        return clockMs.getAsLong() < streamsStalledUntilMs;
+    }
+
+    boolean basesStalled() {
+        return clockMs.getAsLong() < basesStalledUntilMs;
+    }
+
+    public long freeBytes() {
+        return freeBytes;
+    }
+}
