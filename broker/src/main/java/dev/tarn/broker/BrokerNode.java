@@ -36,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ public final class BrokerNode implements RunningNode {
     private final NettyTransport transport;
     private final Peers peers;
     private final Ticker ticker;
+    private final Timekeeper timekeeper;
     private final Thread starter;
     private volatile @Nullable EmbeddedKafka kafka;
     private volatile boolean serving;
@@ -67,6 +69,7 @@ public final class BrokerNode implements RunningNode {
         files = new KafkaFiles(cluster, node);
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
+        timekeeper = new Timekeeper(layout, node);
         // Before the first write, since a second process for this node fails here.
         server = RpcServer.start(cluster, node.listen(), node.guardPort(), this::answer);
         transport = new NettyTransport(cluster, 1);
@@ -110,6 +113,7 @@ public final class BrokerNode implements RunningNode {
         Gauge.builder("tarn.log.copies.behind", () -> broker.copiesOutOfSync().orElse(null))
                 .description("This node's copies of partitions that are not in sync")
                 .register(metrics);
+        broker.timekeeper.start(broker.transport, metrics);
         broker.starter.start();
         return broker;
     }
@@ -136,8 +140,10 @@ public final class BrokerNode implements RunningNode {
         ticker.start();
         boolean whole = new Guard(layout, node, disk, files, peers).admit();
         disk.markRunning();
+        Time time = timekeeper.awaitTime();
 
-        EmbeddedKafka started = new EmbeddedKafka(BrokerSettings.of(layout, node, files.dir(), cluster.security()));
+        EmbeddedKafka started =
+                new EmbeddedKafka(BrokerSettings.of(layout, node, files.dir(), cluster.security()), time);
         kafka = started;
         started.startVoter();
         if (whole) {
@@ -193,7 +199,7 @@ public final class BrokerNode implements RunningNode {
     private CompletableFuture<Reply> answer(Call call) {
         if (call.hasDescribeNode()) {
             return CompletableFuture.completedFuture(Reply.newBuilder()
-                    .setNodeReport(NodeReport.newBuilder().setReady(ready))
+                    .setNodeReport(NodeReport.newBuilder().setReady(ready).setClock(timekeeper.report()))
                     .build());
         }
         if (!call.hasCompareDisks()) {
@@ -236,6 +242,7 @@ public final class BrokerNode implements RunningNode {
         Uninterruptibles.joinUninterruptibly(starter, STOP_TIMEOUT);
         kafka().ifPresent(EmbeddedKafka::close);
         ticker.close();
+        timekeeper.close();
         server.close();
         transport.close();
     }

@@ -43,13 +43,15 @@ final class EmbeddedKafka implements AutoCloseable {
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
     private final int id;
+    private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
     private final BrokerServer broker;
     private final @Nullable ControllerServer voter;
     private volatile boolean voterStarted;
 
-    EmbeddedKafka(KafkaConfig config) {
+    EmbeddedKafka(KafkaConfig config, Time time) {
+        this.time = time;
         id = config.nodeId();
         var stored = KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaRaftServer.class), "");
         directoryId = List.copyOf(stored._1().logDirProps().values())
@@ -59,9 +61,8 @@ final class EmbeddedKafka implements AutoCloseable {
         shared = new SharedServer(
                 config,
                 stored._1(),
-                Time.SYSTEM,
-                Server.initializeMetrics(
-                        config, Time.SYSTEM, stored._1().clusterId().orElseThrow()),
+                time,
+                Server.initializeMetrics(config, time, stored._1().clusterId().orElseThrow()),
                 CompletableFuture.completedFuture(Map.of()),
                 QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
                 new StandardFaultHandlerFactory(),
@@ -114,7 +115,7 @@ final class EmbeddedKafka implements AutoCloseable {
                                 leaderId,
                                 Endpoints.empty(),
                                 ReplicaKey.of(id, directoryId)),
-                        Time.SYSTEM.milliseconds())));
+                        time.milliseconds())));
     }
 
     private Optional<KafkaRaftClient<?>> raft() {

@@ -12,7 +12,6 @@ import dev.tarn.push.PushResult;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,9 @@ final class PushCommand extends Subcommand {
     @Option(
             names = "--as-of",
             paramLabel = "TIME",
-            description = "How recent the data is: an ISO-8601 time, an age such as 3h, or now. "
-                    + "Streamed writes since then win over it.")
+            description =
+                    "How recent the data is: the text of `tarn cut`, an ISO-8601 time, an age such as 3h, or now.  "
+                            + "Streamed writes since then win over it.")
     @Nullable
     String asOf;
 
@@ -85,9 +85,7 @@ final class PushCommand extends Subcommand {
         if (asOf == null) {
             return AsOf.DEFAULT;
         }
-        return DurationConverter.accepts(asOf)
-                ? AsOf.time(Instant.now().minus(new DurationConverter().convert(asOf)))
-                : AsOf.parse(asOf);
+        return DurationConverter.accepts(asOf) ? AsOf.age(new DurationConverter().convert(asOf)) : AsOf.parse(asOf);
     }
 
     private PushJob.Option[] sealOptions() {

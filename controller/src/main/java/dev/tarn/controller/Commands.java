@@ -7,7 +7,6 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -17,34 +16,25 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Carries out users' commands: does what needs the log or a clock, and leaves the verdict to the fold. */
 final class Commands {
-    /** A time is looked up by the brokers' clocks, which may be this far behind. */
-    private static final long BROKER_CLOCK_SLACK_MS = 1_000;
-
-    private static final long FUTURE_SLACK_MS = 120_000;
     private static final int FEWEST_DEFAULT_PARTITIONS = 12;
     private static final int DEFAULT_REPLICAS_PER_SERVER = 9;
 
     private final ClusterConfig cluster;
     private final Loop loop;
-    private final InstantSource wallClock;
+    private final Cuts cuts;
     private final ControlLog log;
     private final LogAdmin admin;
 
-    Commands(ClusterConfig cluster, Loop loop, InstantSource wallClock, ControlLog log, LogAdmin admin) {
+    Commands(ClusterConfig cluster, Loop loop, Cuts cuts, ControlLog log, LogAdmin admin) {
         this.cluster = cluster;
         this.loop = loop;
-        this.wallClock = wallClock;
+        this.cuts = cuts;
         this.log = log;
         this.admin = admin;
     }
@@ -152,40 +142,19 @@ final class Commands {
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
         }
-        long nowMs = wallClock.millis();
-        OptionalLong timeMs = asOfTime(dataset.getSpec(), begin, nowMs);
-        Function<List<Long>, Command> withCut = cut -> asked.toBuilder()
-                .setDatasetId(dataset.getId())
-                .setBeginPush(begin.toBuilder()
-                        .setResolvedAsOfMs(timeMs.orElse(nowMs))
-                        .clearCut()
-                        .addAllCut(cut))
-                .build();
-        rehearse(withCut.apply(dataset.getTrimList()));
-
-        Topic stream = Topic.stream(dataset.getId());
-        int partitions = dataset.getSpec().getPartitions();
-        CompletableFuture<List<Long>> cut = timeMs.isPresent()
-                ? admin.offsetsAt(stream, partitions, timeMs.getAsLong() - BROKER_CLOCK_SLACK_MS)
-                : admin.endOffsets(stream, partitions);
-        return admin.create(Topic.batch(dataset.getId(), begin.getPushId()), partitions, begin.getRegion())
-                .thenCombine(cut, (_, offsets) -> withCut.apply(offsets));
-    }
-
-    /** Empty when the cut is the log's end. */
-    private static OptionalLong asOfTime(DatasetSpec spec, BeginPush begin, long nowMs) {
-        if (begin.hasTimeMs()) {
-            if (begin.getTimeMs() < 0 || begin.getTimeMs() > nowMs + FUTURE_SLACK_MS) {
-                throw new TarnException(
-                        ErrorCode.INVALID,
-                        "The as-of time " + Instant.ofEpochMilli(begin.getTimeMs())
-                                + " must lie between 1970 and now, which is " + Instant.ofEpochMilli(nowMs));
-            }
-            return OptionalLong.of(begin.getTimeMs());
-        }
-        return spec.hasRewindMs() && !begin.hasNow()
-                ? OptionalLong.of(Math.max(0, nowMs - spec.getRewindMs()))
-                : OptionalLong.empty();
+        return cuts.resolve(dataset, begin)
+                .thenComposeAsync(
+                        resolved -> {
+                            Command command = asked.toBuilder()
+                                    .setDatasetId(dataset.getId())
+                                    .setBeginPush(resolved)
+                                    .build();
+                            rehearse(command);
+                            Topic batch = Topic.batch(dataset.getId(), begin.getPushId());
+                            return admin.create(batch, dataset.getSpec().getPartitions(), begin.getRegion())
+                                    .thenApply(_ -> command);
+                        },
+                        loop);
     }
 
     private Dataset dataset(Command command) {

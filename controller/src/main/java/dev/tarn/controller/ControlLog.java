@@ -1,6 +1,7 @@
 package dev.tarn.controller;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tarn.log.ClockReading;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
@@ -99,6 +100,19 @@ final class ControlLog {
     /** Completes once the state holds all that was saved before this call. */
     CompletableFuture<Long> catchUp() {
         return append(NO_CHANGE);
+    }
+
+    /** As {@link #catchUp}, and tells the log's time. */
+    CompletableFuture<ClockReading> readClock() {
+        long sentMs = loop.nowMs();
+        return log.appendTimed(Topic.CONTROL, 0, NO_CHANGE.toByteArray())
+                .thenComposeAsync(
+                        saved -> {
+                            ClockReading clock = ClockReading.of(saved.appendTimeMs(), sentMs, loop.nowMs());
+                            return feed.await(state -> state.getNextOffset() > saved.offset(), FOLD_TIMEOUT_MS)
+                                    .thenApply(_ -> clock);
+                        },
+                        loop);
     }
 
     boolean snapshotDue() {

@@ -61,8 +61,14 @@ public final class Controller implements CallHandler, AutoCloseable {
     private volatile boolean active;
     private volatile boolean closed;
 
-    /** What a controller takes from the world. The wall clock serves only to resolve a push's as-of time. */
-    public record Environment(Loop loop, InstantSource wallClock, Log log, LogAdmin admin, MeterRegistry meters) {}
+    /** What a controller takes from the world. The wall clock serves only to doubt an existing Kafka's. */
+    public record Environment(
+            Loop loop,
+            InstantSource wallClock,
+            ClockDoubts clockDoubts,
+            Log log,
+            LogAdmin admin,
+            MeterRegistry meters) {}
 
     private Controller(ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
         this.cluster = cluster;
@@ -72,7 +78,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         admin = environment.admin();
         meters = environment.meters();
         log = new ControlLog(loop, environment.log(), admin);
-        commands = new Commands(cluster, loop, environment.wallClock(), log, admin);
+        commands = new Commands(cluster, loop, new Cuts(cluster, environment, log), log, admin);
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
         standby = new Standby(node, rank, loop, log);
         lastTickMs = loop.nowMs();

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
@@ -10,6 +11,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A controller on real threads and sockets. It keeps nothing on disk. */
 public final class ControllerNode implements RunningNode {
     private final ThreadLoop loop;
+    private final NettyTransport transport;
     private final KafkaLog log;
     private final KafkaLogAdmin admin;
     private final Controller controller;
@@ -26,12 +29,19 @@ public final class ControllerNode implements RunningNode {
 
     private ControllerNode(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
         loop = new ThreadLoop("tarn-controller");
+        transport = new NettyTransport(cluster, 1);
         log = new KafkaLog(cluster, node.region());
         admin = new KafkaLogAdmin(cluster);
         controller = Controller.start(
                 cluster,
                 node,
-                new Controller.Environment(loop, InstantSource.system(), log, admin, meters),
+                new Controller.Environment(
+                        loop,
+                        InstantSource.system(),
+                        ClockDoubts.of(cluster.nodes(Role.LOG), transport),
+                        log,
+                        admin,
+                        meters),
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
                         : RebuildBudget.DEFAULT);
@@ -74,6 +84,7 @@ public final class ControllerNode implements RunningNode {
         controller.close();
         log.close();
         admin.close();
+        transport.close();
         loop.close();
     }
 }

@@ -136,7 +136,8 @@ class ControllerTest {
         cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setTimeMs(cluster.wallMs())));
         begin(2);
         assertThat(pushed(1).getCut(0)).isEqualTo(1);
-        assertThat(pushed(2).getCut(0)).isEqualTo(2);
+        // Past the heartbeat by which the first push found the stream's end.
+        assertThat(pushed(2).getCut(0)).isEqualTo(3);
     }
 
     @Test
@@ -355,7 +356,12 @@ class ControllerTest {
                         .setCommand(
                                 command().setBeginPush(BeginPush.newBuilder().setPushId(9)))
                         .build());
-        loop.runFor(1);
+        for (boolean made = false; !made; ) {
+            assertThat(begun).isNotDone();
+            CompletableFuture<Set<Topic>> listed = cluster.admin.topics();
+            loop.runFor(1);
+            made = listed.join().contains(Topic.batch(DATASET_ID, 9));
+        }
         cluster.paused.add("west-c1");
         loop.runFor(60_000);
         assertThat(topics()).contains(Topic.batch(DATASET_ID, 9));

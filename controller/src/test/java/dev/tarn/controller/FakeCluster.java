@@ -6,6 +6,7 @@ import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +53,10 @@ final class FakeCluster implements Transport {
     static final long DATASET_ID = 77;
 
     final VirtualLoop loop = new VirtualLoop();
-    final MemoryLog log = new MemoryLog(loop, this::wallMs);
+    final List<ClockDoubt> doubts = new ArrayList<>();
+    long wallErrorMs;
+    LongSupplier brokerErrorMs = () -> 0;
+    final MemoryLog log = new MemoryLog(loop, () -> wallMs() + brokerErrorMs.getAsLong());
     final MemoryConnection admin = log.connect();
     final Map<String, Controller> controllers = new TreeMap<>();
     final Map<String, MemoryConnection> connections = new TreeMap<>();
@@ -151,7 +156,8 @@ final class FakeCluster implements Transport {
         connections.put(name, connection);
         Controller.Environment environment = new Controller.Environment(
                 loop.pausable(() -> paused.contains(name)),
-                () -> Instant.ofEpochMilli(wallMs()),
+                () -> Instant.ofEpochMilli(wallMs() + wallErrorMs),
+                () -> CompletableFuture.completedFuture(doubts),
                 connection,
                 connection,
                 new SimpleMeterRegistry());

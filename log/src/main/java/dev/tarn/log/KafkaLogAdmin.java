@@ -9,6 +9,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,11 +156,14 @@ public final class KafkaLogAdmin implements LogAdmin {
     public CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
         // Negative times have special meanings in Kafka's protocol.
         OffsetSpec time = OffsetSpec.forTimestamp(Math.max(0, timeMs));
+        KafkaTimeSearch search = new KafkaTimeSearch(clients, layout.name(topic), timeMs);
+        CompletableFuture<List<Long>> starts = startOffsets(topic, partitions);
+        // The search needs no guess, and a damaged index may give none.
+        CompletableFuture<List<Long>> guesses =
+                offsets(topic, partitions, time).exceptionally(failure -> Collections.nCopies(partitions, -1L));
         return endOffsets(topic, partitions)
-                .thenCompose(ends -> offsets(topic, partitions, time)
-                        .thenApply(found -> IntStream.range(0, partitions)
-                                .mapToObj(i -> found.get(i) < 0 ? ends.get(i) : found.get(i))
-                                .toList()));
+                .thenCompose(ends ->
+                        starts.thenCompose(first -> guesses.thenCompose(guessed -> search.run(first, ends, guessed))));
     }
 
     private CompletableFuture<List<Long>> offsets(Topic topic, int count, OffsetSpec spec) {

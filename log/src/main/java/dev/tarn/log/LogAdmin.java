@@ -23,7 +23,10 @@ public interface LogAdmin extends AutoCloseable {
     /** Never past the last saved record. A deposed broker may answer too low. */
     CompletableFuture<List<Long>> endOffsets(Topic topic, int partitions);
 
-    /** The first record appended at or after a wall-clock time, or the end as it was before the search. */
+    /**
+     * The first record appended at or after a time, or the end as it was before the search. Fails with CONFLICT if the
+     * records' times are seen to be out of order there.
+     */
     CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs);
 
     /** Deletes the records below the offsets. */

@@ -1,33 +1,70 @@
 package dev.tarn.push;
 
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The moment up to which a push's data reflects the world. Streamed writes from then on win over it. */
 public final class AsOf {
     /** The dataset's rewind applies. A dataset that takes streamed writes and has no rewind refuses the push. */
-    public static final AsOf DEFAULT = new AsOf(BeginPush.newBuilder());
+    public static final AsOf DEFAULT = fixed(BeginPush.newBuilder());
 
     /** The stream's end when the push begins. It needs no clock, and is exact if the inputs are read after that. */
-    public static final AsOf NOW = new AsOf(BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()));
+    public static final AsOf NOW = fixed(BeginPush.newBuilder().setNow(Nothing.getDefaultInstance()));
 
-    private final BeginPush request;
+    private final BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request;
 
-    private AsOf(BeginPush.Builder request) {
-        this.request = request.build();
+    private AsOf(BiFunction<TarnClient, Dataset, CompletableFuture<BeginPush>> request) {
+        this.request = request;
+    }
+
+    private static AsOf fixed(BeginPush.Builder request) {
+        BeginPush built = request.build();
+        return new AsOf((client, dataset) -> CompletableFuture.completedFuture(built));
     }
 
     public static AsOf time(Instant time) {
-        return new AsOf(BeginPush.newBuilder().setTimeMs(time.toEpochMilli()));
+        return fixed(at(time));
     }
 
-    /** Reads {@code now}, or an ISO-8601 time with its offset. */
-    public static AsOf parse(String text) {
+    /** That long before this call, by the log's clock and not this machine's. */
+    public static AsOf age(Duration age) {
+        long calledNanos = System.nanoTime();
+        return new AsOf((client, dataset) -> Cut.logTime(client, dataset)
+                .thenApply(now -> at(now.minus(age).minusNanos(System.nanoTime() - calledNanos))
+                        .build()));
+    }
+
+    /** A cut that was taken before the job read its inputs. It needs no clock. */
+    public static AsOf cut(Cut cut) {
+        return new AsOf((client, dataset) -> {
+            if (cut.datasetId() != dataset.getId()) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "The cut was taken from another dataset than "
+                                + dataset.getSpec().getName() + ", or from a deleted one of that name");
+            }
+            return CompletableFuture.completedFuture(
+                    at(cut.time()).setTaken(true).addAllCut(cut.offsets()).build());
+        });
+    }
+
+    /** Reads {@code now}, the text of a cut, or an ISO-8601 time with its offset. */
+    public static AsOf parse(String given) {
+        String text = given.strip();
+        if (Cut.isText(text)) {
+            return cut(Cut.parse(text));
+        }
         try {
             return text.equalsIgnoreCase("now")
                     ? NOW
@@ -35,12 +72,17 @@ public final class AsOf {
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    "'" + text + "' is neither now nor a time with its zone, such as 2030-01-31T02:00:00Z",
+                    "'" + text + "' is neither now nor a time with its zone, such as 2030-01-31T02:00:00Z, nor the"
+                            + " text of `tarn cut`",
                     e);
         }
     }
 
-    BeginPush.Builder request() {
-        return request.toBuilder();
+    private static BeginPush.Builder at(Instant time) {
+        return BeginPush.newBuilder().setTimeMs(time.toEpochMilli());
+    }
+
+    CompletableFuture<BeginPush> request(TarnClient client, Dataset dataset) {
+        return request.apply(client, dataset);
     }
 }

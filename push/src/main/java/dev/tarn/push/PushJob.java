@@ -61,13 +61,16 @@ public final class PushJob {
     public static CompletableFuture<PushJob> begin(TarnClient client, String dataset, AsOf asOf, long expectedBytes) {
         long pushId = client.admin().newId();
         return client.admin()
-                .beginPush(
-                        dataset,
-                        asOf.request()
-                                .setPushId(pushId)
-                                .setRegion(client.region())
-                                .setExpectedBytes(expectedBytes)
-                                .build())
+                .describe(dataset)
+                .thenCompose(found -> asOf.request(client, found))
+                .thenCompose(request -> client.admin()
+                        .beginPush(
+                                dataset,
+                                request.toBuilder()
+                                        .setPushId(pushId)
+                                        .setRegion(client.region())
+                                        .setExpectedBytes(expectedBytes)
+                                        .build()))
                 .thenApply(begun -> {
                     PushJob job = new PushJob(client, begun, pushId);
                     job.keepAlive();

@@ -94,7 +94,10 @@ class TaskWriterTest {
 
     @Test
     void anAsOfTimeNeedsItsZone() {
-        assertThat(AsOf.parse("2030-01-31T03:00:00+01:00").request().getTimeMs())
+        assertThat(AsOf.parse("2030-01-31T03:00:00+01:00")
+                        .request(null, null)
+                        .join()
+                        .getTimeMs())
                 .isEqualTo(Instant.parse("2030-01-31T02:00:00Z").toEpochMilli());
         assertThatThrownBy(() -> AsOf.parse("2030-01-31T02:00:00")).hasMessageContaining("zone");
     }

@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.controller.ClockDoubts;
 import dev.tarn.controller.Controller;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.proto.Call;
@@ -33,7 +34,7 @@ final class SimController extends SimNode {
         controller = Controller.start(
                 world.cluster,
                 config,
-                new Controller.Environment(started, wallClock, log, log, new SimpleMeterRegistry()),
+                new Controller.Environment(started, wallClock, ClockDoubts.NONE, log, log, new SimpleMeterRegistry()),
                 RebuildBudget.DEFAULT);
     }
 

@@ -1,0 +1,229 @@
+package dev.tarn.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.broker.Timekeeping.Heard;
+import dev.tarn.log.ClockReading;
+import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.ClockReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three regions in virtual time. The true time is the monotonic time plus EPOCH_MS. */
+class TimekeepingTest {
+    private static final long EPOCH_MS = 1_800_000_000_000L;
+    private static final long HOUR_MS = 3_600_000;
+    private static final long ROUND_MS = 250;
+    private static final int ERROR_MS = 40;
+
+    private final Random random = new Random(1);
+    private final Node east = new Node("east");
+    private final Node central = new Node("central");
+    private final Node west = new Node("west");
+    private final List<Node> nodes = List.of(east, central, west);
+    private long nowMs;
+
+    private final class Node {
+        final String region;
+        long wallErrorMs;
+        /** Time that its monotonic clock has missed. */
+        long frozenMs;
+
+        boolean up;
+        boolean released;
+        long startedMs;
+        long lastMs;
+        Timekeeping keeping = new Timekeeping(2, () -> 0, ClockReport.getDefaultInstance());
+
+        Node(String region) {
+            this.region = region;
+        }
+
+        void start() {
+            ClockReport saved = keeping.report().toBuilder().setLogMs(lastMs).build();
+            keeping = new Timekeeping(2, () -> nowMs - frozenMs, saved);
+            up = true;
+            startedMs = nowMs;
+            lastMs = 0;
+        }
+
+        long errorMs() {
+            return keeping.time().orElseThrow().milliseconds() - (EPOCH_MS + nowMs);
+        }
+
+        List<ClockDoubt> doubts() {
+            return keeping.report().getDoubtsList();
+        }
+
+        void round() {
+            List<Heard> heard = new ArrayList<>();
+            nodes.stream().filter(node -> node.up || node.released).forEach(node -> heard.add(hear(node)));
+            if (keeping.time().isPresent()) {
+                keeping.steer(heard);
+            } else {
+                keeping.tryToStart(heard, nowMs - startedMs);
+            }
+            keeping.time().ifPresent(time -> {
+                assertThat(time.milliseconds()).isGreaterThan(lastMs);
+                lastMs = time.milliseconds();
+            });
+        }
+
+        private Heard hear(Node node) {
+            if (node.released) {
+                return new Heard(node.region, null, null, ClockReport.getDefaultInstance());
+            }
+            int errorMs = node.equals(this) ? 0 : ERROR_MS;
+            long baseMs = EPOCH_MS + frozenMs + random.nextInt(-errorMs, errorMs + 1);
+            boolean runs = !node.equals(this) && node.keeping.time().isPresent();
+            return new Heard(
+                    node.region,
+                    new ClockReading(baseMs + node.wallErrorMs, errorMs),
+                    runs ? new ClockReading(baseMs + node.errorMs(), errorMs) : null,
+                    node.keeping.report());
+        }
+    }
+
+    private void run(long ms) {
+        for (long end = nowMs + ms; nowMs < end; ) {
+            nowMs += ROUND_MS;
+            nodes.stream().filter(node -> node.up).forEach(Node::round);
+        }
+    }
+
+    private void startAll() {
+        nodes.forEach(Node::start);
+        run(1_000);
+    }
+
+    private void assertRight(Node... running) {
+        for (Node node : running) {
+            assertThat(Math.abs(node.errorMs())).as(node.region).isLessThanOrEqualTo(2 * ERROR_MS);
+            assertThat(node.keeping.report().getConfirmed()).as(node.region).isTrue();
+        }
+    }
+
+    private void assertRightAllAlong(Node... running) {
+        assertRight(running);
+        Stream.of(running).forEach(node -> assertThat(node.doubts()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5 * HOUR_MS, -40_000, -4_000, -700, 700, 40_000, 5 * HOUR_MS})
+    void oneRegionsClockNeverMatters(long errorMs) {
+        east.wallErrorMs = errorMs;
+        startAll();
+        assertRightAllAlong(east, central, west);
+        east.wallErrorMs = -errorMs;
+        run(HOUR_MS);
+        assertRightAllAlong(east, central, west);
+
+        west.up = false;
+        run(HOUR_MS);
+        east.start();
+        run(1_000);
+        assertRightAllAlong(east, central);
+        central.start();
+        run(1_000);
+        assertRightAllAlong(east, central);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+    void allClocksMayBeWrongForAWhile(long errorMs) {
+        startAll();
+        nodes.forEach(node -> node.wallErrorMs = errorMs);
+        run(30_000);
+        assertThat(Math.abs(east.errorMs())).isLessThanOrEqualTo(2 * ERROR_MS);
+        assertThat(east.doubts()).singleElement().matches(doubt -> !doubt.hasUntilMs());
+        nodes.forEach(node -> node.wallErrorMs = 0);
+        run(1_000);
+        assertRightAllAlong(east, central, west);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+    void followsClocksThatWereAllPutRightAndKeepsTheDoubt(long errorMs) {
+        nodes.forEach(node -> node.wallErrorMs = errorMs);
+        startAll();
+        nodes.forEach(node -> node.wallErrorMs = 0);
+        run(Timekeeping.PATIENCE_MS + 2 * HOUR_MS + 10_000);
+        assertRight(east, central, west);
+        assertThat(east.doubts()).singleElement().matches(ClockDoubt::hasUntilMs);
+    }
+
+    @Test
+    void waitsForASecondRegion() {
+        east.start();
+        run(HOUR_MS);
+        assertThat(east.keeping.time()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+    void twoRegionsThatDisagreeGoOnInDoubtUntilTheThirdReturns(long errorMs) {
+        east.wallErrorMs = errorMs;
+        startAll();
+        nodes.forEach(node -> node.up = false);
+        run(60_000);
+        east.start();
+        central.start();
+        run(Timekeeping.START_PATIENCE_MS + 1_000);
+        assertThat(Math.abs(east.errorMs())).isLessThanOrEqualTo(2 * ERROR_MS);
+        assertThat(east.doubts()).singleElement().matches(doubt -> !doubt.hasUntilMs());
+        west.start();
+        run(1_000);
+        assertRightAllAlong(east, central, west);
+    }
+
+    @Test
+    void aWrongGuessStaysInDoubtOnEveryNodeAndThroughRestarts() {
+        east.wallErrorMs = -40_000;
+        startAll();
+        nodes.forEach(node -> node.up = false);
+        run(60_000);
+        east.start();
+        central.start();
+        run(Timekeeping.START_PATIENCE_MS + 60_000);
+        long wrongUntilMs = EPOCH_MS + nowMs;
+        west.start();
+        run(2_000);
+        startAll();
+        assertRight(east, central, west);
+        for (Node node : nodes) {
+            assertThat(node.doubts()).singleElement().satisfies(doubt -> {
+                assertThat(doubt.getFromMs()).isLessThan(EPOCH_MS + 2_000);
+                assertThat(doubt.getUntilMs()).isBetween(wrongUntilMs, wrongUntilMs + 2_000);
+            });
+        }
+    }
+
+    @Test
+    void aMachineThatWasSuspendedCatchesUpAtOnce() {
+        startAll();
+        east.up = false;
+        run(60_000);
+        east.frozenMs = 60_000;
+        east.up = true;
+        run(1_000);
+        assertRight(east, central, west);
+    }
+
+    @Test
+    void aRollingUpgradeLeavesNoDoubt() {
+        central.released = true;
+        west.released = true;
+        east.start();
+        run(60_000);
+        assertThat(east.errorMs()).isZero();
+        central.released = false;
+        central.start();
+        run(1_000);
+        assertRightAllAlong(east, central);
+    }
+}

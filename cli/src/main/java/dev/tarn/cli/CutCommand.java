@@ -1,0 +1,24 @@
+package dev.tarn.cli;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cut",
+        description = "Print the stream's position now, for `push --as-of`. Run it before a job reads its inputs.")
+final class CutCommand extends Subcommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Override
+    void run() {
+        try (TarnClient client = connect()) {
+            String text = await(Cut.take(client, name)).text();
+            print(Output.object().put("cut", text), text);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tarn.client;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tarn.log.Log;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.StreamCut;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Where a dataset's stream ended at one moment. Take it before a job reads its inputs, and push as of it: exactly the
+ * writes streamed since then win over the batch, whatever any clock says.
+ *
+ * @param time on the log's clock
+ * @param offsets per partition
+ */
+public record Cut(long datasetId, Instant time, List<Long> offsets) {
+    private static final String PREFIX = "cut1-";
+    private static final BaseEncoding BASE64 = BaseEncoding.base64Url().omitPadding();
+
+    /** Enough for each region to lead one. */
+    private static final int PARTITIONS_ASKED_THE_TIME = 3;
+
+    public Cut {
+        offsets = List.copyOf(offsets);
+    }
+
+    /** Every write that was saved before this call lies before the cut. It needs the write right, and no controller. */
+    public static CompletableFuture<Cut> take(TarnClient client, String dataset) {
+        return client.admin()
+                .describe(dataset)
+                .thenCompose(found -> StreamMarks.all(StreamMarks.append(
+                                client.log(), found, found.getSpec().getPartitions()))
+                        .handle((marks, failure) -> {
+                            if (failure != null) {
+                                throw unanswered(failure);
+                            }
+                            List<Long> times = marks.stream()
+                                    .map(Log.Saved::appendTimeMs)
+                                    .sorted()
+                                    .toList();
+                            return new Cut(
+                                    found.getId(),
+                                    Instant.ofEpochMilli(times.get(times.size() / 2)),
+                                    marks.stream().map(Log.Saved::offset).toList());
+                        }));
+    }
+
+    /** The time on the log's clock at some moment during this call. It needs the write right on the dataset. */
+    public static CompletableFuture<Instant> logTime(TarnClient client, Dataset dataset) {
+        int asked = Math.min(PARTITIONS_ASKED_THE_TIME, dataset.getSpec().getPartitions());
+        CompletableFuture<Instant> first = new CompletableFuture<>();
+        AtomicInteger failures = new AtomicInteger();
+        for (CompletableFuture<Log.Saved> mark : StreamMarks.append(client.log(), dataset, asked)) {
+            var unused = mark.whenComplete((saved, failure) -> {
+                if (failure == null) {
+                    first.complete(Instant.ofEpochMilli(saved.appendTimeMs()));
+                } else if (failures.incrementAndGet() == asked) {
+                    first.completeExceptionally(unanswered(failure));
+                }
+            });
+        }
+        return first;
+    }
+
+    /** A heartbeat changes nothing, so its outcome needn't be known. */
+    private static TarnException unanswered(Throwable failure) {
+        TarnException cause = TarnException.from(failure);
+        return cause.code() == ErrorCode.OUTCOME_UNKNOWN
+                ? new TarnException(ErrorCode.UNAVAILABLE, "The log did not answer. Try again", cause)
+                : cause;
+    }
+
+    /** Whether the text is meant as a cut, sound or not. */
+    public static boolean isText(String text) {
+        return text.startsWith(PREFIX);
+    }
+
+    /** Safe in a URL and a shell, with up to about 8 characters for each partition. */
+    public String text() {
+        byte[] message = StreamCut.newBuilder()
+                .setDatasetId(datasetId)
+                .setTimeMs(time.toEpochMilli())
+                .addAllOffsets(offsets)
+                .build()
+                .toByteArray();
+        return PREFIX + BASE64.encode(withChecksum(message));
+    }
+
+    /** Reads what {@link #text} gave. */
+    public static Cut parse(String text) {
+        try {
+            byte[] bytes = BASE64.decode(isText(text) ? text.substring(PREFIX.length()) : "");
+            byte[] message = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+            if (message.length == 0 || !Arrays.equals(bytes, withChecksum(message))) {
+                throw new IllegalArgumentException("Wrong checksum");
+            }
+            StreamCut cut = StreamCut.parseFrom(message);
+            return new Cut(cut.getDatasetId(), Instant.ofEpochMilli(cut.getTimeMs()), cut.getOffsetsList());
+        } catch (IllegalArgumentException | InvalidProtocolBufferException damaged) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "The cut is damaged or cut short. Give the whole text of `tarn cut`", damaged);
+        }
+    }
+
+    private static byte[] withChecksum(byte[] message) {
+        return Bytes.concat(message, Hashing.crc32c().hashBytes(message).asBytes());
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tarn.controller;
+
+import dev.tarn.log.ClockReading;
+import dev.tarn.log.Log;
+import dev.tarn.log.StreamMarks;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Turns what a push says of its data's age into a cut and an as-of time. The time is the log's, never this machine's. */
+final class Cuts {
+    /** The log's clocks may be this far from the true time, and from each other. */
+    private static final long SLACK_MS = 1_000;
+
+    private static final long FUTURE_SLACK_MS = 120_000;
+
+    /** Outlasts a failover of the log. */
+    private static final long MARK_TIMEOUT_MS = 8_000;
+
+    private final ClusterConfig cluster;
+    private final Controller.Environment world;
+    private final Loop loop;
+    private final ControlLog control;
+
+    /**
+     * The stream as a push finds it.
+     *
+     * @param dataset as of a moment after the push asked
+     * @param clocks those of the brokers that stamped a record just now
+     */
+    private record Survey(Dataset dataset, List<Long> ends, List<ClockReading> clocks) {}
+
+    Cuts(ClusterConfig cluster, Controller.Environment world, ControlLog control) {
+        this.cluster = cluster;
+        this.world = world;
+        this.loop = world.loop();
+        this.control = control;
+    }
+
+    /** Completes with the request, its cut and its time filled in. Call it on the loop. */
+    CompletableFuture<BeginPush> resolve(Dataset dataset, BeginPush begin) {
+        long askedMs = loop.nowMs();
+        return survey(dataset)
+                .thenComposeAsync(
+                        survey -> resolve(
+                                        survey,
+                                        begin,
+                                        askedMs
+                                                + ClockReading.median(survey.clocks)
+                                                        .offsetMs())
+                                .thenCompose(resolved -> withIdWindow(survey.dataset, resolved)),
+                        loop);
+    }
+
+    private CompletableFuture<BeginPush> resolve(Survey survey, BeginPush begin, long nowMs) {
+        if (begin.getTaken()) {
+            return CompletableFuture.completedFuture(taken(survey, begin, nowMs));
+        }
+        if (begin.hasNow() || (!begin.hasTimeMs() && !survey.dataset.getSpec().hasRewindMs())) {
+            return CompletableFuture.completedFuture(with(begin, survey.ends, nowMs));
+        }
+        long timeMs = begin.hasTimeMs()
+                ? begin.getTimeMs()
+                : Math.max(0, nowMs - survey.dataset.getSpec().getRewindMs());
+        return offsetsAt(survey, timeMs, nowMs).thenApply(cut -> with(begin, cut, timeMs));
+    }
+
+    /** A repeat just after the cut is known only by its first copy. Where that is in doubt, all is kept. */
+    private CompletableFuture<BeginPush> withIdWindow(Dataset dataset, BeginPush begin) {
+        BeginPush.Builder resolved = begin.toBuilder().clearKeepFrom();
+        if (!dataset.getTakesIds()) {
+            return CompletableFuture.completedFuture(resolved.build());
+        }
+        long cutMs =
+                begin.getTaken() ? Math.min(begin.getTimeMs(), begin.getResolvedAsOfMs()) : begin.getResolvedAsOfMs();
+        // A time that is still to come cuts the stream at its end.
+        long fromMs = cutMs - Limits.ID_WINDOW_MS - FUTURE_SLACK_MS - 2 * SLACK_MS;
+        return world.admin()
+                .offsetsAt(Topic.stream(dataset.getId()), begin.getCutCount(), fromMs)
+                .exceptionally(_ -> dataset.getTrimList())
+                .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
+    }
+
+    private static BeginPush with(BeginPush begin, List<Long> cut, long asOfMs) {
+        return begin.toBuilder()
+                .setResolvedAsOfMs(asOfMs)
+                .clearCut()
+                .addAllCut(cut)
+                .build();
+    }
+
+    /** The ends are read first: if the dataset turns out never to have been streamed to, no write lies below them. */
+    private CompletableFuture<Survey> survey(Dataset known) {
+        return world.admin()
+                .endOffsets(Topic.stream(known.getId()), known.getSpec().getPartitions())
+                .thenComposeAsync(
+                        ends -> control.readClock().thenComposeAsync(clock -> survey(known, ends, clock), loop), loop);
+    }
+
+    private CompletableFuture<Survey> survey(Dataset known, List<Long> ends, ClockReading clock) {
+        Dataset dataset = States.requireDataset(control.state(), known.getSpec().getName(), known.getId());
+        if (!dataset.getStreamed()) {
+            return CompletableFuture.completedFuture(new Survey(dataset, ends, List.of(clock)));
+        }
+        // A partition that saves nothing for this long has no newer leader, and its end stands.
+        List<Long> marked = new ArrayList<>(ends);
+        List<ClockReading> clocks = new ArrayList<>(List.of(clock));
+        CompletableFuture<Survey> survey = new CompletableFuture<>();
+        Runnable finish = () -> survey.complete(new Survey(dataset, List.copyOf(marked), List.copyOf(clocks)));
+        long sentMs = loop.nowMs();
+        List<CompletableFuture<Log.Saved>> marks = StreamMarks.append(world.log(), dataset, ends.size());
+        Loop.Timer timer = loop.schedule(MARK_TIMEOUT_MS, finish);
+        StreamMarks.all(IntStream.range(0, ends.size())
+                        .mapToObj(partition -> marks.get(partition)
+                                .thenAcceptAsync(
+                                        mark -> {
+                                            marked.set(partition, mark.offset());
+                                            clocks.add(ClockReading.of(mark.appendTimeMs(), sentMs, loop.nowMs()));
+                                        },
+                                        loop))
+                        .toList())
+                .thenRunAsync(
+                        () -> {
+                            timer.cancel();
+                            finish.run();
+                        },
+                        loop);
+        return survey;
+    }
+
+    /** Offsets alone say whether such a cut is older than the current version's. Its time is only for people. */
+    private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
+        List<Long> cut = begin.getCutList();
+        var current = States.currentVersion(survey.dataset);
+        if (cut.size() != survey.ends.size() || (survey.dataset.getStreamed() && exceeds(cut, survey.ends))) {
+            throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
+        }
+        if (!survey.dataset.getStreamed()) {
+            cut = survey.ends;
+        }
+        if (exceeds(current.getCutList(), begin.getCutList())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The cut was taken before that of version " + current.getNumber()
+                            + ". Take a new one, and read the inputs again; only a rollback brings older data back");
+        }
+        return with(begin, cut, Math.max(current.getAsOfMs(), Math.min(begin.getTimeMs(), nowMs)));
+    }
+
+    private static boolean exceeds(List<Long> offsets, List<Long> limits) {
+        return IntStream.range(0, offsets.size()).anyMatch(partition -> offsets.get(partition) > limits.get(partition));
+    }
+
+    private CompletableFuture<List<Long>> offsetsAt(Survey survey, long timeMs, long nowMs) {
+        if (!survey.dataset.getStreamed()) {
+            checkPast(timeMs, nowMs);
+            return CompletableFuture.completedFuture(survey.ends);
+        }
+        checkAgreement(survey, timeMs);
+        CompletableFuture<List<Long>> offsets = world.admin()
+                .offsetsAt(Topic.stream(survey.dataset.getId()), survey.ends.size(), timeMs - SLACK_MS)
+                .exceptionally(failure -> {
+                    TarnException cause = TarnException.from(failure);
+                    throw cause.code() == ErrorCode.CONFLICT ? inDoubt(timeMs, cause.getMessage()) : cause;
+                });
+        return world.clockDoubts().ask().thenCompose(doubts -> {
+            doubts.forEach(doubt -> checkOutside(doubt, timeMs));
+            checkPast(timeMs, nowMs);
+            return offsets;
+        });
+    }
+
+    private static void checkPast(long timeMs, long nowMs) {
+        if (timeMs < 0 || timeMs > nowMs + FUTURE_SLACK_MS) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "The as-of time " + Instant.ofEpochMilli(timeMs) + " must lie between 1970 and now, which is "
+                            + Instant.ofEpochMilli(nowMs));
+        }
+    }
+
+    private void checkAgreement(Survey survey, long timeMs) {
+        List<ClockReading> clocks = new ArrayList<>(survey.clocks);
+        if (cluster.kafka() != null && survey.ends.size() < cluster.regions().size()) {
+            // One broker may have stamped all of them, and nothing else watches its clock.
+            long beforeMs = loop.nowMs();
+            clocks.add(ClockReading.of(world.wallClock().millis(), beforeMs, loop.nowMs()));
+        }
+        long apartMs = Collections.max(clocks, Comparator.comparingLong(clock -> clock.offsetMs() - clock.errorMs()))
+                .distanceMs(
+                        Collections.min(clocks, Comparator.comparingLong(clock -> clock.offsetMs() + clock.errorMs())));
+        if (apartMs > SLACK_MS) {
+            throw inDoubt(timeMs, "the brokers' clocks are at least %.1f s apart".formatted(apartMs / 1000.0));
+        }
+    }
+
+    private static void checkOutside(ClockDoubt doubt, long timeMs) {
+        if (timeMs >= doubt.getFromMs() && (!doubt.hasUntilMs() || timeMs - SLACK_MS <= doubt.getUntilMs())) {
+            throw inDoubt(
+                    timeMs,
+                    "from " + Instant.ofEpochMilli(doubt.getFromMs()) + " until "
+                            + (doubt.hasUntilMs() ? Instant.ofEpochMilli(doubt.getUntilMs()) : "now") + ", "
+                            + doubt.getReason());
+        }
+    }
+
+    private static TarnException inDoubt(long timeMs, String reason) {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "The cut at " + Instant.ofEpochMilli(timeMs) + " is in doubt: " + reason + ". Run `tarn cut` before the"
+                        + " job reads its inputs, and give its text to --as-of; that needs no clock");
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tarn.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.control.States;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The controllers' own clocks are five hours ahead of the log's throughout. */
+class CutsTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final FakeCluster cluster = new FakeCluster();
+    private long lastPush;
+
+    @BeforeEach
+    void createDataset() {
+        cluster.wallErrorMs = 5 * HOUR_MS;
+        cluster.run(FakeCluster.command()
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(3).setRewindMs(15_000))));
+        cluster.run(FakeCluster.command().setOpenStream(Nothing.getDefaultInstance()));
+    }
+
+    /** Returns its offset in partition 0, ten seconds later. */
+    private long write() {
+        long offset = cluster.join(cluster.admin.append(Topic.stream(FakeCluster.DATASET_ID), 0, new byte[0]));
+        cluster.loop.runFor(10_000);
+        return offset;
+    }
+
+    private Push begin(BeginPush.Builder begin) {
+        cluster.run(FakeCluster.command().setBeginPush(begin.setPushId(++lastPush)));
+        return States.push(cluster.dataset(), lastPush).orElseThrow();
+    }
+
+    private static BeginPush.Builder now() {
+        return BeginPush.newBuilder().setNow(Nothing.getDefaultInstance());
+    }
+
+    private static BeginPush.Builder at(long timeMs) {
+        return BeginPush.newBuilder().setTimeMs(timeMs);
+    }
+
+    @Test
+    void nowAndTheRewindGoByTheLogsClock() {
+        write();
+        long second = write();
+        assertThat(begin(BeginPush.newBuilder()).getCut(0)).isEqualTo(second);
+        long beforeMs = cluster.wallMs();
+        Push push = begin(now());
+        assertThat(push.getCut(0)).isGreaterThan(second);
+        assertThat(push.getAsOfMs()).isBetween(beforeMs - 50, cluster.wallMs());
+    }
+
+    @Test
+    void refusesOnlyTimesThatAreInDoubt() {
+        write();
+        long fromMs = cluster.wallMs();
+        write();
+        cluster.doubts.add(ClockDoubt.newBuilder()
+                .setFromMs(fromMs)
+                .setUntilMs(fromMs + 5_000)
+                .setReason("the clocks differed")
+                .build());
+        long third = write();
+        assertThatThrownBy(() -> begin(at(fromMs + 2_000)))
+                .hasMessageContainingAll("is in doubt", "the clocks differed", "tarn cut");
+        assertThat(begin(at(fromMs - 2_000)).getCut(0)).isEqualTo(third - 1);
+        assertThat(begin(at(fromMs + 8_000)).getCut(0)).isEqualTo(third);
+        assertThat(begin(now()).getCut(0)).isGreaterThan(third);
+    }
+
+    @Test
+    void refusesATimeWhileBrokersDisagree() {
+        long timeMs = cluster.wallMs();
+        write();
+        int[] appends = {0};
+        cluster.brokerErrorMs = () -> appends[0]++ % 2 * -4_000L;
+        assertThatThrownBy(() -> begin(at(timeMs))).hasMessageContainingAll("is in doubt", "s apart");
+        assertThat(begin(now()).getCut(0)).isPositive();
+    }
+
+    @Test
+    void aCutThatWasTakenIsKeptAsItIs() {
+        long first = write();
+        write();
+        cluster.doubts.add(ClockDoubt.getDefaultInstance());
+        BeginPush.Builder taken = at(cluster.wallMs() + HOUR_MS).setTaken(true);
+        Push push = begin(taken.clone().addAllCut(List.of(first + 1, 0L, 0L)));
+        assertThat(push.getCutList()).containsExactly(first + 1, 0L, 0L);
+        assertThat(push.getAsOfMs()).isLessThanOrEqualTo(cluster.wallMs());
+        assertThatThrownBy(() -> begin(taken.clone().addAllCut(List.of(first + 100, 0L, 0L))))
+                .hasMessageContaining("not one of this dataset's");
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tarn.log;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.StreamRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds where a stream ends, and what time the log has, by appending heartbeats. Only an append can tell: a broker that
+ * has been deposed without knowing it still answers questions, but can save nothing.
+ */
+public final class StreamMarks {
+    private static final byte[] HEARTBEAT =
+            StreamRecord.newBuilder().setFormat(1).setHeartbeat(true).build().toByteArray();
+
+    private StreamMarks() {}
+
+    /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
+    public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset.getId()), partition, HEARTBEAT))
+                .toList();
+    }
+
+    public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> marks) {
+        return CompletableFuture.allOf(marks.toArray(new CompletableFuture<?>[0]))
+                .thenApply(done -> marks.stream().map(CompletableFuture::join).toList());
+    }
+}
