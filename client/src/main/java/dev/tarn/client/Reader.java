@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -38,6 +40,7 @@ final class Reader {
     private final ControlView control;
     private final Codings codings;
     private final AtomicInteger salts;
+    private final Hasher64 keyHasher;
     private final Map<String, Admission> admissions = new ConcurrentHashMap<>();
     private final Queue<RunningGet> unswept = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean sweepScheduled = new AtomicBoolean();
@@ -50,6 +53,7 @@ final class Reader {
         this.lifetime = lifetime;
         codings = new Codings(loop, transport);
         salts = new AtomicInteger(salt);
+        keyHasher = Hashing.komihash5_0(salt);
     }
 
     CompletableFuture<ReadResult<byte[]>> read(
@@ -60,7 +64,7 @@ final class Reader {
             return CompletableFuture.failedFuture(
                     new TarnException(ErrorCode.INVALID, "The cache is another client's"));
         }
-        Repeats repeats = new Repeats();
+        Repeats repeats = new Repeats(keyHasher);
         ReadRequest request = new ReadRequest(
                 name,
                 keys.andThen(repeats::distinct),

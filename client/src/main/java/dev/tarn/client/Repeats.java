@@ -1,6 +1,6 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.KeyHash;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.tarn.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  * sides of a write, and so give two values. Each would cost a server the work again, too.
  */
 final class Repeats {
+    private final Hasher64 hasher;
+
     /** For each of the caller's keys, its index among the distinct ones. Null if none repeats. */
     private int @Nullable [] indexes;
+
+    /** @param hasher with a secret seed, so that no list of keys can be made to collide */
+    Repeats(Hasher64 hasher) {
+        this.hasher = hasher;
+    }
 
     /** The keys, each where it is first named. */
     List<byte[]> distinct(List<byte[]> keys) {
@@ -25,7 +32,7 @@ final class Repeats {
         int next = 0;
         for (byte[] key : keys) {
             Limits.checkKey(key);
-            int slot = (int) KeyHash.of(key) & (table.length - 1);
+            int slot = (int) hasher.hashBytesToLong(key) & (table.length - 1);
             while (table[slot] != 0 && !Arrays.equals(distinct.get(table[slot] - 1), key)) {
                 slot = (slot + 1) & (table.length - 1);
             }
