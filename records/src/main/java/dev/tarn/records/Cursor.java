@@ -1,7 +1,7 @@
 package dev.tarn.records;
 
+import com.google.common.primitives.Ints;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,15 +14,40 @@ import org.apache.avro.Schema;
  * position, and checks each length against the bytes that are there before anything is allocated.
  */
 final class Cursor {
+    private static final int FREE_ITEMS = 1 << 14;
+    private static final int ITEMS_PER_BYTE = 16;
+    /** Resolving a value passes over its nested records more than once. */
+    private static final int READING_SLACK = 16;
+
     private final ByteBuffer buffer;
     private int position;
+    private long itemsLeft;
+    private boolean mixed;
 
     Cursor(ByteBuffer value) {
-        buffer = value.slice().order(ByteOrder.LITTLE_ENDIAN);
+        this(value.slice(), READING_SLACK);
     }
 
     Cursor(byte[] value) {
-        buffer = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+        this(ByteBuffer.wrap(value), READING_SLACK);
+    }
+
+    private Cursor(ByteBuffer value, int slack) {
+        buffer = value.order(ByteOrder.LITTLE_ENDIAN);
+        itemsLeft = slack * itemLimit(buffer.limit());
+    }
+
+    /** For checking a value in one pass, before it is stored. */
+    static Cursor ofNewInput(ByteBuffer value) {
+        return new Cursor(value.slice(), 1);
+    }
+
+    /**
+     * How many fields and elements a value of some size may have. Nulls and empty records take no bytes, so a few bytes
+     * could otherwise stand for any amount of work.
+     */
+    static long itemLimit(int bytes) {
+        return FREE_ITEMS + (long) ITEMS_PER_BYTE * bytes;
     }
 
     static TarnException malformed(String cause) {
@@ -42,8 +67,24 @@ final class Cursor {
         position = to;
     }
 
+    boolean isAtEnd() {
+        return position == buffer.limit();
+    }
+
+    /** The bytes that are left, little-endian. */
+    ByteBuffer rest() {
+        return buffer.slice(position, buffer.limit() - position).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Passes over a value, and returns its bytes. */
+    ByteBuffer slice(Schema type) {
+        int start = position;
+        skip(type);
+        return buffer.slice(start, position - start);
+    }
+
     void expectEnd() {
-        if (position != buffer.limit()) {
+        if (!isAtEnd()) {
             throw malformed("it has bytes after its end");
         }
     }
@@ -63,7 +104,26 @@ final class Cursor {
         if (id < 1 || id > Integer.MAX_VALUE) {
             throw malformed("its schema id is " + id);
         }
+        mixed = buffer.get(position - 1) == 0;
         return (int) id;
+    }
+
+    /** Whether the schema id that was read is that of a {@linkplain MixedRows mixed row}. */
+    boolean isMixed() {
+        return mixed;
+    }
+
+    /** Counts the fields of a record that is about to be read. */
+    List<Schema.Field> enter(List<Schema.Field> fields) {
+        spend(fields.size());
+        return fields;
+    }
+
+    private void spend(long items) {
+        itemsLeft -= items;
+        if (items < 0 || itemsLeft < 0) {
+            throw malformed("it has too many items for its size");
+        }
     }
 
     long readLong() {
@@ -131,10 +191,8 @@ final class Cursor {
             count = -count;
             readLong();
         }
-        if (count < 0 || count > Limits.VALUE_BYTES) {
-            throw malformed("it has too many items");
-        }
-        return (int) count;
+        spend(count);
+        return Ints.saturatedCast(count);
     }
 
     void skip(Schema schema) {
@@ -152,33 +210,27 @@ final class Cursor {
     /** Passes over the first fields of a record. */
     void skipFields(Schema record, int count) {
         List<Schema.Field> fields = record.getFields();
+        spend(count);
         for (int i = 0; i < count; i++) {
             skip(fields.get(i).schema());
         }
     }
 
-    /** Passes over a record, and returns where each field starts, and then where the record ends. */
-    int[] locateFields(Schema record) {
-        List<Schema.Field> fields = record.getFields();
-        int[] starts = new int[fields.size() + 1];
-        for (int i = 0; i < fields.size(); i++) {
-            starts[i] = position;
-            skip(fields.get(i).schema());
+    /** Passes over some values of one type. */
+    void skip(Schema item, int count) {
+        int size = fixedSize(item);
+        if (size >= 0) {
+            advance((long) count * size);
+        } else {
+            for (int i = 0; i < count; i++) {
+                skip(item);
+            }
         }
-        starts[fields.size()] = position;
-        return starts;
     }
 
     private void skipArray(Schema item) {
-        int size = fixedSize(item);
         for (int count = readBlock(); count > 0; count = readBlock()) {
-            if (size >= 0) {
-                advance((long) count * size);
-            } else {
-                for (int i = 0; i < count; i++) {
-                    skip(item);
-                }
-            }
+            skip(item, count);
         }
     }
 

@@ -10,25 +10,36 @@ import java.util.List;
  * thread-safe. Input that doesn't fit is refused with a TarnException whose code is INVALID or TOO_LARGE.
  */
 public final class DatasetCodec {
-    private record Definition(DatasetSpec spec, List<String> schemas) {}
+    private record Definition(DatasetSpec spec, List<String> schemas, boolean newestOnly) {}
 
-    private static final Memo<Definition, DatasetCodec> CODECS = Memo.byValue(DatasetCodec::new);
+    /** A codec lives as long as a state of the dataset that has its schemas. */
+    private static final Memo<Definition, DatasetCodec> CODECS = Memo.shared(DatasetCodec::new);
 
+    private static final Memo<Dataset, DatasetCodec> BY_DATASET = Memo.byIdentity(
+            dataset -> CODECS.get(new Definition(dataset.getSpec(), List.copyOf(dataset.getSchemasList()), false)));
+
+    private final Definition definition;
     private final Schemas schemas;
     private final KeyCodec keys;
     private final ValueCodec values;
     private final UpdateCodec updates;
 
     private DatasetCodec(Definition definition) {
-        schemas = new Schemas(definition.spec(), definition.schemas());
+        this.definition = definition;
+        schemas = new Schemas(definition.spec, definition.schemas, definition.newestOnly);
         keys = new KeyCodec(schemas);
         values = new ValueCodec(schemas);
         updates = new UpdateCodec(schemas);
     }
 
-    /** Codecs are cached, so this is cheap enough to call once per request. */
+    /** Cheap enough to call once per request. It parses no schema, and so never fails. */
     public static DatasetCodec of(Dataset dataset) {
-        return CODECS.get(new Definition(dataset.getSpec(), dataset.getSchemasList()));
+        return BY_DATASET.get(dataset);
+    }
+
+    /** The same, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
+    public DatasetCodec newestOnly() {
+        return CODECS.get(new Definition(definition.spec, definition.schemas, true));
     }
 
     /** Whether keys and values are opaque bytes, which have no schema. */
@@ -50,6 +61,10 @@ public final class DatasetCodec {
 
     public UpdateCodec updates() {
         return updates;
+    }
+
+    public OrderColumn orderColumn(String name) {
+        return new OrderColumn(schemas, name);
     }
 
     /** Checks a view against the newest schema, and prepares it for the values of one request. */

@@ -8,113 +8,162 @@ import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.IndexedRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes Avro's generic data, plain Java values and JSON trees alike. Fields are matched by name. */
+/**
+ * Encodes Avro's generic data, plain Java values, JSON trees and {@link Untyped} text alike. Where a value comes with
+ * the type that its source gave it, that type says what it means: a long may count nanoseconds, or bytes be a decimal.
+ */
 final class Encoder {
     private static final Object OMITTED = new Object();
+    /** What trying a union's branch in vain counts for, in items. */
+    private static final int FAILED_BRANCH_COST = 8;
 
-    private Encoder() {}
+    private final Sink out;
+    private final boolean takesQuotedIntegers;
 
-    static void write(Schema schema, @Nullable Object value, Sink out) {
-        switch (schema.getType()) {
-            case UNION -> writeUnion(schema, value, out);
-            case RECORD -> writeRecord(schema, value, List.of(), out);
-            case ARRAY -> writeArray(schema, value, out);
-            case MAP -> writeMap(schema, value, out);
-            default -> Scalars.write(schema, value, out);
-        }
+    Encoder(Sink out) {
+        this(out, false);
     }
 
-    static void writeField(Schema.Field field, @Nullable Object value, Sink out) {
+    /** Warehouses write the integers of a JSON file in quotes. */
+    Encoder(Sink out, boolean takesQuotedIntegers) {
+        this.out = out;
+        this.takesQuotedIntegers = takesQuotedIntegers;
+    }
+
+    void writeField(Schema.Field field, @Nullable Schema source, @Nullable Object value) {
         try {
-            write(field.schema(), value, out);
+            write(field.schema(), source, value);
         } catch (Misfit e) {
             throw e.in(field.name());
         }
     }
 
-    static void writeDefault(Schema.Field field, Sink out) {
-        if (!Types.isOptional(field)) {
-            throw new Misfit("is missing, and has no default").in(field.name());
-        }
-        writeField(field, field.hasDefaultValue() ? GenericData.get().getDefaultValue(field) : null, out);
-    }
-
-    static void writeRecord(Schema schema, @Nullable Object value, List<String> ignored, Sink out) {
-        if (value instanceof IndexedRecord record) {
-            writeAvroRecord(schema, record, ignored, out);
-            return;
-        }
-        Object[] values = new Object[schema.getFields().size()];
+    /** Writes the fields of {@code schema}. The input may also have the other columns of {@code row}. */
+    void writeRecord(Schema schema, Schema row, @Nullable Object value) {
+        List<Schema.Field> fields = schema.getFields();
+        out.spend(fields.size());
+        @Nullable Object[] values = new Object[fields.size()];
+        @Nullable Schema[] sources = new Schema[fields.size()];
         Arrays.fill(values, OMITTED);
-        for (Map.Entry<?, ?> entry : entries(schema, value)) {
-            String name = String.valueOf(entry.getKey());
-            Schema.Field field = schema.getField(name);
-            if (field != null) {
-                values[field.pos()] = entry.getValue();
-            } else if (!ignored.contains(name)) {
-                throw Misfit.unknownField(schema, name);
+        if (value instanceof IndexedRecord record) {
+            for (Schema.Field column : record.getSchema().getFields()) {
+                int at = place(schema, row, column.name(), values);
+                if (at >= 0) {
+                    values[at] = record.get(column.pos());
+                    sources[at] = column.schema();
+                }
             }
-        }
-        for (Schema.Field field : schema.getFields()) {
-            if (values[field.pos()] == OMITTED) {
-                writeDefault(field, out);
-            } else {
-                writeField(field, values[field.pos()], out);
-            }
-        }
-    }
-
-    private static void writeAvroRecord(Schema schema, IndexedRecord record, List<String> ignored, Sink out) {
-        Schema source = record.getSchema();
-        int used = 0;
-        for (Schema.Field field : schema.getFields()) {
-            Schema.Field given = source.getField(field.name());
-            if (given == null) {
-                writeDefault(field, out);
-            } else {
-                writeField(field, record.get(given.pos()), out);
-                used++;
-            }
-        }
-        if (used == source.getFields().size()) {
-            return;
-        }
-        for (Schema.Field given : source.getFields()) {
-            if (schema.getField(given.name()) == null && !ignored.contains(given.name())) {
-                throw Misfit.unknownField(schema, given.name());
-            }
-        }
-    }
-
-    private static void writeUnion(Schema union, @Nullable Object value, Sink out) {
-        List<Schema> branches = union.getTypes();
-        boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
-        Schema only = Types.nonNull(union);
-        for (int i = 0; i < branches.size(); i++) {
-            Schema branch = branches.get(i);
-            if (isNull == (branch.getType() == Schema.Type.NULL) && (isNull || !only.isUnion())) {
-                out.writeLong(i);
-                write(branch, value, out);
-                return;
-            }
-        }
-        for (boolean exact : new boolean[] {true, false}) {
-            for (int i = 0; i < branches.size(); i++) {
-                if (exact == isOwnType(union, branches.get(i), value) && tryBranch(i, branches.get(i), value, out)) {
-                    return;
+        } else {
+            for (Map.Entry<?, ?> entry : entries(schema, value)) {
+                int at = place(schema, row, String.valueOf(entry.getKey()), values);
+                if (at >= 0) {
+                    values[at] = entry.getValue();
                 }
             }
         }
-        throw Misfit.expected(union, value);
+        for (Schema.Field field : fields) {
+            if (values[field.pos()] == OMITTED) {
+                Defaults.write(field, out);
+            } else {
+                writeField(field, sources[field.pos()], values[field.pos()]);
+            }
+        }
+    }
+
+    /** The position of a column's field, or -1 for a column that only the row has. */
+    private static int place(Schema schema, Schema row, String name, @Nullable Object[] taken) {
+        Schema.Field field = schema.getField(name);
+        if (field == null) {
+            Schema.Field column = Names.find(row, name);
+            if (column == null) {
+                throw Misfit.unknownField(schema, name);
+            }
+            field = schema.getField(column.name());
+        }
+        if (field != null && taken[field.pos()] != OMITTED) {
+            throw Misfit.givenTwice(field.name());
+        }
+        return field == null ? -1 : field.pos();
+    }
+
+    private void write(Schema schema, @Nullable Schema source, @Nullable Object given) {
+        Object value = given instanceof Untyped text ? text.as(schema) : given;
+        if (schema.isUnion()) {
+            writeUnion(schema, source, value);
+        } else {
+            writeBranch(schema, branchOf(source, value), value);
+        }
+    }
+
+    private void writeBranch(Schema schema, @Nullable Schema from, @Nullable Object value) {
+        boolean alike = from != null && from.getType() == schema.getType();
+        switch (schema.getType()) {
+            case RECORD -> writeRecord(schema, schema, value);
+            case ARRAY -> writeArray(schema, from != null && alike ? from.getElementType() : null, value);
+            case MAP -> writeMap(schema, from != null && alike ? from.getValueType() : null, value);
+            default -> Scalars.write(schema, from, takesQuotedIntegers ? Scalars.unquote(schema, value) : value, out);
+        }
+    }
+
+    /** The branch of the source's type that a value is of. Null if that isn't known. */
+    static @Nullable Schema branchOf(@Nullable Schema source, @Nullable Object value) {
+        if (value == null || value instanceof JsonNode) {
+            return null;
+        }
+        if (source == null) {
+            return value instanceof GenericContainer container ? container.getSchema() : null;
+        }
+        Schema type = Types.nonNull(source);
+        try {
+            return type.isUnion() ? type.getTypes().get(GenericData.get().resolveUnion(type, value)) : type;
+        } catch (AvroRuntimeException notGenericData) {
+            return null;
+        }
+    }
+
+    private void writeUnion(Schema union, @Nullable Schema source, @Nullable Object value) {
+        List<Schema> branches = union.getTypes();
+        boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
+        Schema from = branchOf(source, value);
+        int index;
+        if (isNull || !Types.nonNull(union).isUnion()) {
+            index = Branches.first(branches, branch -> isNull == (branch.getType() == Schema.Type.NULL));
+        } else if (from != null) {
+            index = Conversion.branch(source == null ? from : source, from, union);
+        } else if (writeFirstThatFits(union, value)) {
+            return;
+        } else {
+            index = Branches.NONE;
+        }
+        if (index == Branches.NONE) {
+            throw Misfit.expected(union, value);
+        }
+        out.writeLong(index);
+        writeBranch(branches.get(index), from, value);
+    }
+
+    private boolean writeFirstThatFits(Schema union, @Nullable Object value) {
+        List<Schema> branches = union.getTypes();
+        for (boolean own : new boolean[] {true, false}) {
+            for (int i = 0; i < branches.size(); i++) {
+                Schema branch = branches.get(i);
+                if (own == isOwnType(union, branch, value) && mayFit(branch, value) && tryBranch(i, branch, value)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Whether a value is the branch's own, and not merely one that it could take. */
@@ -127,31 +176,42 @@ final class Encoder {
             case FLOAT -> value instanceof Float;
             case DOUBLE -> value instanceof Double || (given instanceof JsonNode node && node.isFloatingPointNumber());
             case STRING -> value instanceof CharSequence;
-            case BYTES -> value instanceof ByteBuffer;
-            case RECORD, FIXED, ENUM ->
-                value instanceof GenericContainer named
-                        && named.getSchema().getName().equals(branch.getName());
+            case BYTES -> value instanceof ByteBuffer || value instanceof byte[];
+            case RECORD ->
+                isObject(value)
+                        && entries(branch, value).size() == branch.getFields().size();
             default -> false;
         };
+    }
+
+    private static boolean mayFit(Schema branch, @Nullable Object value) {
+        if (!Types.isRecord(branch)) {
+            return branch.getType() != Schema.Type.NULL;
+        }
+        return value instanceof IndexedRecord
+                || (isObject(value)
+                        && entries(branch, value).stream()
+                                .allMatch(entry -> Names.find(branch, String.valueOf(entry.getKey())) != null));
     }
 
     private static boolean hasInt(Schema union) {
         return union.getIndexNamed(Schema.Type.INT.getName()) != null;
     }
 
-    private static boolean tryBranch(int index, Schema branch, @Nullable Object value, Sink out) {
+    private boolean tryBranch(int index, Schema branch, @Nullable Object value) {
         int start = out.size();
         try {
             out.writeLong(index);
-            write(branch, value, out);
+            writeBranch(branch, null, value);
             return true;
         } catch (Misfit e) {
             out.truncate(start);
+            out.spend(FAILED_BRANCH_COST);
             return false;
         }
     }
 
-    private static void writeArray(Schema schema, @Nullable Object value, Sink out) {
+    private void writeArray(Schema schema, @Nullable Schema source, @Nullable Object value) {
         Iterable<?> items;
         int size;
         if (value instanceof JsonNode node && node.isArray()) {
@@ -169,7 +229,8 @@ final class Encoder {
         int index = 0;
         try {
             for (Object item : items) {
-                write(type, item, out);
+                out.spend(1);
+                write(type, source, item);
                 index++;
             }
         } catch (Misfit e) {
@@ -178,16 +239,22 @@ final class Encoder {
         out.writeLong(0);
     }
 
-    private static void writeMap(Schema schema, @Nullable Object value, Sink out) {
+    private void writeMap(Schema schema, @Nullable Schema source, @Nullable Object value) {
         Set<? extends Map.Entry<?, ?>> entries = entries(schema, value);
         if (!entries.isEmpty()) {
             out.writeLong(entries.size());
         }
+        // Keys of different classes, such as Avro's Utf8 and String, can have the same text.
+        Set<String> keys = new HashSet<>();
         for (Map.Entry<?, ?> entry : entries) {
-            String key = String.valueOf(entry.getKey());
+            String key = Scalars.mapKey(entry.getKey());
+            if (!keys.add(key)) {
+                throw new Misfit("has the key " + Misfit.show(key) + " twice");
+            }
             try {
+                out.spend(1);
                 out.writeBytes(Scalars.utf8(key));
-                write(schema.getValueType(), entry.getValue(), out);
+                write(schema.getValueType(), source, entry.getValue());
             } catch (Misfit e) {
                 throw e.in(key);
             }
@@ -210,6 +277,10 @@ final class Encoder {
             return Arrays.asList(objects);
         }
         throw Misfit.expected(schema, value);
+    }
+
+    private static boolean isObject(@Nullable Object value) {
+        return value instanceof Map || (value instanceof JsonNode node && node.isObject());
     }
 
     private static Set<? extends Map.Entry<?, ?>> entries(Schema schema, @Nullable Object value) {

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -31,6 +32,10 @@ public final class Json {
     /** A token takes up to 80 bytes in a tree, and one tree may take half the heap. */
     private static final long MAX_TOKENS = Runtime.getRuntime().maxMemory() / 160;
 
+    /** JSON repeats the names of fields, so it can be a thousand times the size of its value. */
+    private static final long MAX_WRITTEN_BYTES =
+            Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 6);
+
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(Limits.NESTING_DEPTH + ENVELOPE_DEPTH)
@@ -43,6 +48,7 @@ public final class Json {
                     .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
     /** Something that writes itself as JSON. */
@@ -77,7 +83,17 @@ public final class Json {
 
     /** As UTF-8. */
     public static byte[] write(Content content) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        return write(content, 32);
+    }
+
+    static byte[] write(Content content, int expectedBytes) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(expectedBytes) {
+            @Override
+            public synchronized void write(byte[] bytes, int start, int length) {
+                Limits.check("The size in bytes of the JSON", (long) count + length, MAX_WRITTEN_BYTES);
+                super.write(bytes, start, length);
+            }
+        };
         write(content, out);
         return out.toByteArray();
     }

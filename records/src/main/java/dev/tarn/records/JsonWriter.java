@@ -83,7 +83,7 @@ final class JsonWriter {
 
     private static void writeRecord(Schema schema, Cursor in, JsonGenerator json) throws IOException {
         json.writeStartObject();
-        for (Schema.Field field : schema.getFields()) {
+        for (Schema.Field field : in.enter(schema.getFields())) {
             json.writeFieldName(field.name());
             write(field.schema(), in, json);
         }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
@@ -16,8 +17,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
@@ -29,28 +33,52 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyCodec {
     private static final Schema STRING = Schema.create(Schema.Type.STRING);
+    private static final Schema LONG = Schema.create(Schema.Type.LONG);
 
     private final List<String> columns;
-    private final List<Schema> types;
+    /** Found late, so that making a codec parses nothing. */
+    private final Supplier<List<Schema.Field>> fields;
+
+    /** A column's value, and its type at its source if it has one. */
+    private record Given(@Nullable Object value, @Nullable Schema source) {}
 
     KeyCodec(Schemas schemas) {
         columns = schemas.keyColumns();
-        // A dataset without a schema has no rows, so any text will do.
-        types = columns.stream()
-                .map(column -> schemas.newestId() == 0
-                        ? STRING
-                        : Types.nonNull(
-                                schemas.row(schemas.newestId()).getField(column).schema()))
-                .toList();
+        fields = Suppliers.memoize(() -> {
+            // A dataset without a schema has no rows, so any text will do.
+            Schema row = schemas.currentId() == 0
+                    ? AvroTypes.record(AvroTypes.ROW, columns, Collections.nCopies(columns.size(), STRING))
+                    : schemas.newestRow();
+            return columns.stream().map(row::getField).toList();
+        });
     }
 
     public byte[] fromRow(GenericRecord row) {
-        return fromColumns(column -> row.hasField(column) ? row.get(column) : null);
+        List<Given> parts = new ArrayList<>(columns.size());
+        for (Schema.Field field : fields.get()) {
+            Schema.Field column = Names.find(row.getSchema(), field.name());
+            for (String alias : column == null ? field.aliases() : Set.<String>of()) {
+                column = column == null ? row.getSchema().getField(alias) : column;
+            }
+            parts.add(column == null ? new Given(null, null) : new Given(row.get(column.pos()), column.schema()));
+        }
+        return encode(parts);
     }
 
     /** From a JSON object that has the key columns among its fields. */
     public byte[] fromJsonRow(JsonNode row) {
-        return fromColumns(row::get);
+        List<Given> parts = new ArrayList<>(columns.size());
+        for (Schema.Field field : fields.get()) {
+            JsonNode part = row.get(field.name());
+            for (var column : part == null ? row.properties() : Set.<Map.Entry<String, JsonNode>>of()) {
+                if (column.getKey().equalsIgnoreCase(field.name())
+                        || field.aliases().contains(column.getKey())) {
+                    part = column.getValue();
+                }
+            }
+            parts.add(new Given(part, null));
+        }
+        return encode(parts);
     }
 
     /** From a scalar, or an array for a composite key. For a dataset of bytes: text, or {@code {"base64": "..."}}. */
@@ -63,7 +91,8 @@ public final class KeyCodec {
         if (columns.size() < 2) {
             return fromJava(key);
         }
-        return key.startsWith("[") && key.endsWith("]") ? fromJson(Json.parse(key)) : fromJava(split(key));
+        JsonNode array = asJsonArray(key);
+        return array != null ? fromJson(array) : fromJava(split(key));
     }
 
     /** As {@link #fromText(String)}, from UTF-8. A dataset of bytes takes any bytes. */
@@ -76,9 +105,18 @@ public final class KeyCodec {
 
     /** From a Java value, or a List or Object[] for a composite key. Any column also takes its text. */
     public byte[] fromJava(@Nullable Object key) {
-        byte[] bytes = columns.isEmpty() ? opaque(key) : Scalars.utf8(join(parts(key)));
-        Limits.checkKey(bytes);
-        return bytes;
+        if (columns.isEmpty()) {
+            return checked(opaque(key));
+        }
+        List<?> given = key instanceof List<?> list
+                ? list
+                : Arrays.asList(key instanceof Object[] array ? array : new Object[] {key});
+        if (given.size() != columns.size()) {
+            throw new Misfit("A key has one part for each of " + columns + ", and this one has " + given.size());
+        }
+        List<Given> parts = new ArrayList<>(given.size());
+        given.forEach(part -> parts.add(new Given(part, null)));
+        return encode(parts);
     }
 
     /** The inverse of {@link #fromJson}. */
@@ -92,21 +130,47 @@ public final class KeyCodec {
                             .put("base64", Base64.getEncoder().encodeToString(key));
         }
         if (columns.size() == 1) {
-            return partToJson(types.get(0), text);
+            return partToJson(type(0), text);
         }
         ArrayNode array = JsonNodeFactory.instance.arrayNode();
         for (String part : split(text)) {
-            array.add(partToJson(array.size() < types.size() ? types.get(array.size()) : STRING, part));
+            array.add(partToJson(array.size() < columns.size() ? type(array.size()) : STRING, part));
         }
         return array;
     }
 
-    private byte[] fromColumns(Function<String, @Nullable Object> row) {
-        List<@Nullable Object> parts = new ArrayList<>(columns.size());
-        for (String column : columns) {
-            parts.add(row.apply(column));
+    private Schema type(int column) {
+        return Types.nonNull(fields.get().get(column).schema());
+    }
+
+    /** Null unless the text is a JSON array with a part for each column. Other text in brackets is joined by commas. */
+    private @Nullable JsonNode asJsonArray(String key) {
+        if (!key.startsWith("[") || !key.endsWith("]")) {
+            return null;
         }
-        return fromJava(parts);
+        boolean bracketsAreText = Kind.of(type(0)) == Kind.STRING && Kind.of(type(columns.size() - 1)) == Kind.STRING;
+        if (!bracketsAreText) {
+            return Json.parse(key);
+        }
+        JsonNode array;
+        try {
+            array = Json.parse(key);
+        } catch (Misfit notJson) {
+            return null;
+        }
+        if (array.size() != columns.size()) {
+            return null;
+        }
+        if (!array.get(0).isTextual() && !array.get(columns.size() - 1).isTextual()) {
+            throw new Misfit("The key " + Misfit.show(key) + " may be a JSON array, or have brackets in its text."
+                    + " Write it as a JSON array of strings");
+        }
+        return array;
+    }
+
+    private static byte[] checked(byte[] key) {
+        Limits.checkKey(key);
+        return key;
     }
 
     private static byte[] opaque(@Nullable Object given) {
@@ -123,46 +187,50 @@ public final class KeyCodec {
         throw new Misfit("A key must be text or bytes, not " + Misfit.show(key));
     }
 
-    private List<String> parts(@Nullable Object key) {
-        List<?> given = key instanceof List<?> list
-                ? list
-                : Arrays.asList(key instanceof Object[] array ? array : new Object[] {key});
-        if (given.size() != columns.size()) {
-            throw new Misfit("A key has one part for each of " + columns + ", unlike " + Misfit.show(key));
-        }
+    private byte[] encode(List<Given> given) {
         List<String> parts = new ArrayList<>(given.size());
         for (int i = 0; i < given.size(); i++) {
             try {
-                parts.add(canonical(types.get(i), Scalars.unwrap(given.get(i))));
+                parts.add(canonical(type(i), given.get(i)));
             } catch (Misfit e) {
                 throw e.in(columns.get(i));
             }
         }
-        return parts;
+        return checked(Scalars.utf8(join(parts)));
     }
 
-    private static String canonical(Schema type, @Nullable Object part) {
+    private static String canonical(Schema type, Given given) {
+        Object typed = given.value instanceof Untyped text ? text.asKey(type) : given.value;
+        Object part = Scalars.unwrap(typed);
         if (part == null) {
             throw new Misfit("is a key column, and can't be null or missing");
         }
+        Schema source = Encoder.branchOf(given.source, typed);
+        if (source != null) {
+            Conversion.checkKey(source, type);
+        }
         Kind kind = Kind.of(type);
-        if (kind.isInteger()) {
+        if (kind.isInteger() && (source == null || !Kind.of(source).isNumber())) {
             return integer(part);
         }
         if (kind == Kind.STRING && Numbers.isInteger(part)) {
             return part.toString();
         }
-        Object value = part instanceof CharSequence text ? parse(kind, text) : part;
+        // Takes 64 bits whatever the column's width, so that a key that is too large for it reads as absent.
+        Schema target = kind.isInteger() ? LONG : type;
         Sink encoded = new Sink();
-        Scalars.write(type, value, encoded);
-        return Scalars.readText(type, new Cursor(encoded.toBytes()));
+        if (part instanceof CharSequence text) {
+            Scalars.write(target, null, parse(kind, text), encoded);
+        } else {
+            Scalars.write(target, source, typed, encoded);
+        }
+        return Scalars.readText(target, new Cursor(encoded.toBytes()));
     }
 
-    /** Takes 64 bits whatever the column's width, so that a key that is too large for it reads as absent. */
     private static String integer(Object part) {
-        String text = part.toString();
-        Long number = part instanceof CharSequence || Numbers.isInteger(part) ? Longs.tryParse(text) : null;
-        if (number == null || !number.toString().equals(text)) {
+        boolean isText = part instanceof CharSequence || Scalars.isBinary(part);
+        String text = isText ? Scalars.text(part).toString() : Numbers.isInteger(part) ? part.toString() : "";
+        if (Numbers.parseExactly(text) == null) {
             throw new Misfit("is a key column of 64-bit integers without leading zeros, unlike " + Misfit.show(part));
         }
         return text;
@@ -201,8 +269,14 @@ public final class KeyCodec {
             if (next == ',') {
                 parts.add(part.toString());
                 part.setLength(0);
+            } else if (next != '\\') {
+                part.append(next);
+            } else if (key.startsWith("\\", i + 1) || key.startsWith(",", i + 1)) {
+                part.append(key.charAt(++i));
             } else {
-                part.append(next == '\\' && i + 1 < key.length() ? key.charAt(++i) : next);
+                throw new Misfit(
+                        "The key " + Misfit.show(key) + " has a backslash that escapes nothing. Write \\\\ for a"
+                                + " backslash and \\, for a comma, or give the key as a JSON array");
             }
         }
         parts.add(part.toString());

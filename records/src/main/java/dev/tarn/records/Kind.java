@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import java.util.Set;
 import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 
@@ -24,12 +25,17 @@ enum Kind {
     DATE,
     TIME,
     TIMESTAMP,
-    LOCAL_TIMESTAMP;
+    LOCAL_TIMESTAMP,
+    DURATION;
+
+    private static final Set<String> DURATIONS = Set.of("duration-millis", "duration-micros", "duration-nanos");
 
     static Kind of(Schema schema) {
         LogicalType logical = schema.getLogicalType();
         if (logical == null) {
-            return plain(schema);
+            String unknown =
+                    schema.getType() == Schema.Type.LONG ? schema.getProp(LogicalType.LOGICAL_TYPE_PROP) : null;
+            return unknown != null && DURATIONS.contains(unknown) ? DURATION : plain(schema);
         }
         return switch (logical.getName()) {
             case "decimal" -> DECIMAL;
@@ -46,8 +52,12 @@ enum Kind {
         return this == INT || this == LONG;
     }
 
+    boolean isNumber() {
+        return isInteger() || this == FLOAT || this == DOUBLE || this == DECIMAL;
+    }
+
     boolean isTemporal() {
-        return this == DATE || this == TIME || this == TIMESTAMP || this == LOCAL_TIMESTAMP;
+        return this == DATE || this == TIME || this == TIMESTAMP || this == LOCAL_TIMESTAMP || this == DURATION;
     }
 
     private static Kind plain(Schema schema) {

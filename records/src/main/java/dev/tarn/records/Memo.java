@@ -6,23 +6,27 @@ import java.util.function.Function;
 
 /** Remembers a function's results. A hit takes no lock, and a refusal reaches the caller unwrapped. */
 final class Memo<K, V> {
-    private static final int MAX_ENTRIES = 1024;
-
     private final Cache<K, V> cache;
     private final Function<K, V> function;
 
-    private Memo(Cache<K, V> cache, Function<K, V> function) {
-        this.cache = cache;
+    private Memo(CacheBuilder<Object, Object> cache, Function<K, V> function) {
+        this.cache = cache.build();
         this.function = function;
     }
 
-    static <K, V> Memo<K, V> byValue(Function<K, V> function) {
-        return new Memo<>(CacheBuilder.newBuilder().maximumSize(MAX_ENTRIES).build(), function);
+    /** Keeps the results that were last used, unless the heap runs short. */
+    static <K, V> Memo<K, V> recent(int entries, Function<K, V> function) {
+        return new Memo<>(CacheBuilder.newBuilder().maximumSize(entries).softValues(), function);
     }
 
-    /** For schemas, which are slow to compare. */
+    /** Keeps a result for as long as something else holds it, so that its users share one copy. */
+    static <K, V> Memo<K, V> shared(Function<K, V> function) {
+        return new Memo<>(CacheBuilder.newBuilder().weakValues(), function);
+    }
+
+    /** Keeps a result for as long as its key lives, for keys that are slow to compare. It may not refer to the key. */
     static <K, V> Memo<K, V> byIdentity(Function<K, V> function) {
-        return new Memo<>(CacheBuilder.newBuilder().weakKeys().build(), function);
+        return new Memo<>(CacheBuilder.newBuilder().weakKeys(), function);
     }
 
     V get(K key) {

@@ -1,14 +1,23 @@
 package dev.tarn.records;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.generic.IndexedRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Input that doesn't fit a schema. The path to the field is gathered as the exception travels outward. */
 final class Misfit extends TarnException {
     private static final long serialVersionUID = 1;
+
+    private static final int MAX_SHOWN_CHARS = 300;
 
     private String path = "";
 
@@ -21,18 +30,45 @@ final class Misfit extends TarnException {
     }
 
     static Misfit unknownField(Schema record, String name) {
-        var known = record.getFields().stream().map(Schema.Field::name).toList();
-        return new Misfit("is not in the schema, which has " + Ascii.truncate(known.toString(), 300, "...]")).in(name);
+        return new Misfit("is not in the schema, which has "
+                        + showNames(record.getFields().stream().map(Schema.Field::name)))
+                .in(name);
     }
 
+    static Misfit givenTwice(String name) {
+        return new Misfit("is given twice, under two spellings").in(name);
+    }
+
+    /** Takes little time however large the value is, since a union may refuse it many times over. */
     static String show(@Nullable Object value) {
+        if (value instanceof byte[] || value instanceof ByteBuffer || value instanceof GenericFixed) {
+            return "bytes";
+        } else if (value instanceof Collection<?> items) {
+            return "a list of " + items.size();
+        } else if (value instanceof JsonNode node && node.isArray()) {
+            return "a list of " + node.size();
+        } else if (value instanceof Map
+                || value instanceof IndexedRecord
+                || (value instanceof JsonNode node && node.isObject())) {
+            return "an object";
+        }
         String text = Ascii.truncate(String.valueOf(value), 60, "...");
         return value instanceof CharSequence ? '"' + text + '"' : text;
+    }
+
+    static String showNames(Stream<String> names) {
+        return Ascii.truncate(names.limit(MAX_SHOWN_CHARS).toList().toString(), MAX_SHOWN_CHARS, "...]");
     }
 
     /** Puts a field's name, or an index in brackets, in front of the path. */
     Misfit in(String step) {
         path = Ascii.truncate(step, 100, "...") + (path.isEmpty() || path.startsWith("[") ? "" : ".") + path;
+        return this;
+    }
+
+    /** The path says where the fault is. A stack trace would cost more than trying a union's branch does. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
         return this;
     }
 

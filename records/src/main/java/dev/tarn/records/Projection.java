@@ -1,35 +1,56 @@
 package dev.tarn.records;
 
+import com.google.common.collect.ImmutableSet;
+import dev.tarn.records.MixedRows.Cell;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
 
-/** Copies the named fields of a value, and stops after the last. */
+/**
+ * Copies the named fields of a value, and stops after the last. The result's body depends only on the names and the
+ * value's own schema, so a client reads it whichever later schemas the server knew. A field that the value has under
+ * another name goes in the trailer of a {@linkplain MixedRows mixed row}.
+ */
 final class Projection implements ViewFunction {
+    /** The named fields of one schema, in its order. */
+    private record Layout(List<Schema.Field> fields, boolean hasRenamed) {
+        int first() {
+            return fields.isEmpty() ? 0 : fields.get(0).pos();
+        }
+    }
+
     private final Schemas schemas;
     private final Set<String> names;
-    private final Map<Integer, Schema> projected = new ConcurrentHashMap<>();
+    private final PerSchema<Layout> layouts;
 
     Projection(Schemas schemas, Collection<String> names) {
         this.schemas = schemas;
-        this.names = Set.copyOf(names);
+        this.names = ImmutableSet.copyOf(names);
         schemas.newestValue();
-        names.forEach(name -> schemas.field(schemas.newestId(), name));
+        this.names.forEach(name -> schemas.field(schemas.currentId(), name));
+        layouts = new PerSchema<>(schemas.newestId(), this::layout);
     }
 
-    /** Of the result, for a value of the given schema. */
-    Schema schema(int id) {
-        return projected.computeIfAbsent(id, unused -> Types.select(schemas.value(id), names::contains));
+    /** The fields in the body of a result of that schema. */
+    List<Schema.Field> fields(int id) {
+        return layouts.get(id).fields;
+    }
+
+    /** Of the records that results are read as. */
+    Schema schema() {
+        return Types.select(schemas.newestValue(), names::contains);
     }
 
     @Override
     public byte[] apply(ByteBuffer value) {
         Cursor in = new Cursor(value);
-        return project(in.readSchemaId(), 0, in);
+        int id = in.readSchemaId();
+        return needsWhole(id, in) ? projectCells(id, in) : project(id, 0, in);
     }
 
     @Override
@@ -37,9 +58,13 @@ final class Projection implements ViewFunction {
         Cursor in = new Cursor(value);
         int id = in.readSchemaId();
         int idBytes = in.position();
-        in.skipFields(schemas.value(id), firstField(id));
+        if (needsWhole(id, in)) {
+            return new Span(idBytes, idBytes, value.remaining());
+        }
+        int first = layouts.get(id).first();
+        in.skipFields(schemas.value(id), first);
         int start = in.position();
-        project(id, firstField(id), in);
+        project(id, first, in);
         return new Span(idBytes, start, in.position());
     }
 
@@ -47,28 +72,56 @@ final class Projection implements ViewFunction {
     public byte[] applyToExcerpt(ByteBuffer excerpt) {
         Cursor in = new Cursor(excerpt);
         int id = in.readSchemaId();
-        return project(id, firstField(id), in);
+        return needsWhole(id, in)
+                ? projectCells(id, in)
+                : project(id, layouts.get(id).first(), in);
     }
 
-    /** The place of the first named field among those of a value. */
-    private int firstField(int id) {
-        List<Schema.Field> wanted = schema(id).getFields();
-        return wanted.isEmpty()
-                ? 0
-                : schemas.value(id).getField(wanted.get(0).name()).pos();
+    private boolean needsWhole(int id, Cursor in) {
+        return in.isMixed() || layouts.get(id).hasRenamed;
+    }
+
+    private Layout layout(int id) {
+        List<Schema.Field> fields = new ArrayList<>();
+        boolean hasRenamed = false;
+        for (String name : names) {
+            Schema.Field field = schemas.value(id).getField(name);
+            if (field != null) {
+                fields.add(field);
+            } else {
+                hasRenamed |= toNewest(id).to(schemas.newestValue().getField(name)) != null;
+            }
+        }
+        fields.sort(Comparator.comparingInt(Schema.Field::pos));
+        return new Layout(fields, hasRenamed);
+    }
+
+    private RecordResolution toNewest(int id) {
+        return schemas.resolution(id, schemas.currentId());
     }
 
     private byte[] project(int id, int firstField, Cursor in) {
-        Sink out = Sink.forValue(id);
-        List<Schema.Field> fields = schemas.value(id).getFields();
-        for (int i = firstField, left = schema(id).getFields().size(); left > 0; i++) {
-            int start = in.position();
-            in.skip(fields.get(i).schema());
-            if (names.contains(fields.get(i).name())) {
-                out.copy(in.buffer(), start, in.position());
-                left--;
+        Sink out = Sink.forValue(id, false);
+        List<Schema.Field> all = schemas.value(id).getFields();
+        int at = firstField;
+        for (Schema.Field wanted : fields(id)) {
+            for (; at < wanted.pos(); at++) {
+                in.skip(all.get(at).schema());
             }
+            out.copy(in, wanted.schema());
+            at++;
         }
         return out.toBytes();
+    }
+
+    private byte[] projectCells(int id, Cursor in) {
+        List<Cell> wanted = MixedRows.read(schemas, id, schemas.value(id).getFields(), in).stream()
+                .filter(cell -> {
+                    RecordResolution.Link link =
+                            toNewest(cell.last().schemaId()).from(cell.last().field());
+                    return link != null && names.contains(link.to().name());
+                })
+                .toList();
+        return Objects.requireNonNull(MixedRows.write(schemas, id, fields(id), wanted, true));
     }
 }

@@ -2,6 +2,7 @@ package dev.tarn.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
+import dev.tarn.proto.FieldUpdates;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -15,6 +16,9 @@ public sealed interface Row {
     byte[] key(DatasetCodec codec);
 
     byte[] value(DatasetCodec codec);
+
+    /** A partial update that sets the row's own columns, and keeps the others. */
+    FieldUpdates update(DatasetCodec codec);
 
     /** From Parquet, Avro or Spark. */
     record Avro(GenericRecord fields) implements Row {
@@ -40,6 +44,11 @@ public sealed interface Row {
             throw new Misfit("must be bytes or text, not " + Misfit.show(value)).in(VALUE);
         }
 
+        @Override
+        public FieldUpdates update(DatasetCodec codec) {
+            return codec.updates().fromRow(fields);
+        }
+
         private GenericRecord opaque() {
             checkKeyAndValue(fields.getSchema().getFields().stream()
                     .map(Schema.Field::name)
@@ -62,6 +71,11 @@ public sealed interface Row {
             return codec.isBytes()
                     ? codec.values().fromJson(opaque().get(VALUE))
                     : codec.values().fromJsonRow(fields);
+        }
+
+        @Override
+        public FieldUpdates update(DatasetCodec codec) {
+            return codec.updates().fromJsonRow(fields);
         }
 
         private JsonNode opaque() {

@@ -1,7 +1,9 @@
 package dev.tarn.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.google.common.base.Utf8;
+import dev.tarn.protocol.Limits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -22,7 +24,8 @@ final class Scalars {
 
     private Scalars() {}
 
-    static void write(Schema schema, @Nullable Object given, Sink out) {
+    /** {@code source} is the value's type where it came from, if it had one. */
+    static void write(Schema schema, @Nullable Schema source, @Nullable Object given, Sink out) {
         Object value = unwrap(given);
         if (value == null) {
             if (schema.getType() != Schema.Type.NULL) {
@@ -30,24 +33,76 @@ final class Scalars {
             }
             return;
         }
+        if (source != null && !Conversion.converts(source, schema)) {
+            throw Conversion.mismatch(source, schema);
+        }
+        Kind kind = Kind.of(schema);
+        boolean isJson = given instanceof JsonNode;
+        Object meant = value;
         try {
-            switch (Kind.of(schema)) {
-                case BOOLEAN -> out.writeBoolean(as(Boolean.class, value));
-                case INT, LONG -> writeInteger(schema, Numbers.toLong(value), out);
-                case FLOAT -> out.writeFloat(Numbers.toFloat(value, given instanceof JsonNode));
-                case DOUBLE -> out.writeDouble(Numbers.toDouble(value));
-                case STRING -> out.writeBytes(utf8(text(value)));
-                case ENUM -> out.writeLong(symbolIndex(schema, text(value).toString()));
-                case BYTES, FIXED -> writeBinary(schema, binary(value), out);
-                case DECIMAL -> writeBinary(schema, decimal(schema, value), out);
-                case UUID -> writeBinary(schema, uuid(schema, value), out);
-                case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP ->
-                    writeInteger(schema, Times.toUnits(schema, value, given instanceof JsonNode), out);
-                default -> throw Misfit.expected(schema, value);
+            meant = source == null ? value : meaning(source, value);
+            if (kind == Kind.DECIMAL && meant instanceof CharSequence) {
+                meant = Numbers.toDecimal(meant);
+                Numbers.checkNotRounded(kind, meant, true);
+            } else if (kind != Kind.FLOAT && kind != Kind.DOUBLE && (kind.isNumber() || kind.isTemporal())) {
+                Numbers.checkNotRounded(kind, meant, isJson);
+            }
+            switch (kind) {
+                case BOOLEAN -> out.writeBoolean(as(Boolean.class, meant));
+                case INT, LONG -> writeInteger(schema, Numbers.toLong(meant), out);
+                case FLOAT -> out.writeFloat(Numbers.toFloat(meant, isJson));
+                case DOUBLE -> out.writeDouble(Numbers.toDouble(meant, isJson));
+                case STRING -> out.writeBytes(utf8(text(meant)));
+                case ENUM -> out.writeLong(symbolIndex(schema, text(meant).toString()));
+                case BYTES, FIXED -> writeBinary(schema, binary(meant), out);
+                case DECIMAL -> writeBinary(schema, decimal(schema, meant, isJson), out);
+                case UUID -> writeBinary(schema, uuid(schema, meant), out);
+                case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP, DURATION ->
+                    writeInteger(
+                            schema,
+                            source != null && meant instanceof Number
+                                    ? Times.convert(source, Numbers.toLong(meant), schema)
+                                    : Times.toUnits(schema, meant),
+                            out);
+                default -> throw Misfit.expected(schema, meant);
             }
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
-            throw Misfit.expected(schema, value);
+            boolean isCount = source != null && Kind.of(source).isTemporal() && meant instanceof Long;
+            throw source != null && isCount
+                    ? new Misfit("is " + Types.describe(schema) + ", which can't hold "
+                            + Times.toText(source, (Long) meant) + " of " + Types.describe(source))
+                    : Misfit.expected(schema, meant);
         }
+    }
+
+    /** The number or the UUID that bytes of the source's type stand for. Anything else is as it is. */
+    static Object meaning(Schema source, Object value) {
+        if (!isBinary(value)) {
+            return value;
+        }
+        return switch (Kind.of(source)) {
+            case DECIMAL -> toDecimal(source, binary(value));
+            case UUID -> toUuid(binary(value));
+            default -> value;
+        };
+    }
+
+    /** An integer for its text in JSON, if that is what the type takes. */
+    static @Nullable Object unquote(Schema schema, @Nullable Object value) {
+        if (value instanceof JsonNode node
+                && node.isTextual()
+                && Kind.of(schema).isInteger()) {
+            Long number = Numbers.parseExactly(node.textValue());
+            return number == null ? value : number;
+        }
+        return value;
+    }
+
+    static String mapKey(@Nullable Object key) {
+        if (key != null && (isText(key) || key instanceof Boolean || Numbers.isInteger(key))) {
+            return key.toString();
+        }
+        throw new Misfit("is a map, whose keys are text, unlike " + Misfit.show(key));
     }
 
     /** Reads a value of any type that a key may have, as its canonical text. */
@@ -62,7 +117,7 @@ final class Scalars {
                 schema.getType() == Schema.Type.FIXED
                         ? toUuid(in.readBytes(schema)).toString()
                         : in.readString();
-            case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP -> Times.toText(schema, in.readLong());
+            case DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP, DURATION -> Times.toText(schema, in.readLong());
             default -> in.readString();
         };
     }
@@ -77,6 +132,7 @@ final class Scalars {
             case BOOLEAN -> node.booleanValue();
             case NUMBER -> node.numberValue();
             case STRING -> node.textValue();
+            case BINARY -> ((BinaryNode) node).binaryValue();
             default -> node;
         };
     }
@@ -113,6 +169,7 @@ final class Scalars {
     }
 
     static BigDecimal toDecimal(Schema schema, byte[] unscaled) {
+        Limits.check("A decimal's size in bytes", unscaled.length, SchemaParser.MAX_DECIMAL_DIGITS);
         return new BigDecimal(
                 unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled),
                 Types.decimal(schema).getScale());
@@ -125,9 +182,27 @@ final class Scalars {
         return type.cast(value);
     }
 
-    private static CharSequence text(Object value) {
-        boolean named = value instanceof GenericEnumSymbol<?> || value instanceof Enum<?> || value instanceof UUID;
-        return named ? value.toString() : as(CharSequence.class, value);
+    static boolean isBinary(Object value) {
+        return value instanceof byte[] || value instanceof ByteBuffer || value instanceof GenericFixed;
+    }
+
+    private static boolean isText(Object value) {
+        return value instanceof CharSequence
+                || value instanceof GenericEnumSymbol<?>
+                || value instanceof Enum<?>
+                || value instanceof UUID;
+    }
+
+    /** Bytes count as UTF-8. */
+    static CharSequence text(Object value) {
+        if (isBinary(value)) {
+            byte[] bytes = binary(value);
+            if (!Utf8.isWellFormed(bytes)) {
+                throw new Misfit("takes text, and these bytes are not valid UTF-8");
+            }
+            return new String(bytes, StandardCharsets.UTF_8);
+        }
+        return isText(value) && !(value instanceof CharSequence) ? value.toString() : as(CharSequence.class, value);
     }
 
     private static int symbolIndex(Schema schema, String symbol) {
@@ -151,10 +226,11 @@ final class Scalars {
         }
     }
 
-    private static byte[] decimal(Schema schema, Object value) {
-        BigDecimal number = value instanceof Number || value instanceof CharSequence
-                ? Numbers.toDecimal(value)
-                : toDecimal(schema, binary(value));
+    /** Java's bytes are Avro's own form of a decimal. Bytes that came in JSON could as well be its text. */
+    private static byte[] decimal(Schema schema, Object value, boolean isJson) {
+        BigDecimal number = isBinary(value) && !isJson
+                ? toDecimal(schema, binary(value))
+                : Numbers.toDecimal(as(Number.class, value));
         BigInteger unscaled = Numbers.unscaled(
                 number,
                 Types.decimal(schema).getPrecision(),
@@ -163,6 +239,7 @@ final class Scalars {
         if (schema.getType() != Schema.Type.FIXED) {
             return bytes;
         }
+        Limits.check("A decimal's size in bytes", schema.getFixedSize(), SchemaParser.MAX_DECIMAL_DIGITS);
         byte[] padded = new byte[schema.getFixedSize()];
         Arrays.fill(padded, (byte) (unscaled.signum() < 0 ? -1 : 0));
         System.arraycopy(bytes, 0, padded, padded.length - bytes.length, bytes.length);

@@ -2,45 +2,73 @@ package dev.tarn.records;
 
 import dev.tarn.protocol.Limits;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.avro.Schema;
 
-/**
- * Which schemas a dataset accepts. These are Avro's rules of resolution with two differences, because schemas mostly
- * come from Parquet files: the names of types don't count, and a nullable field defaults to null.
- */
+/** Which schemas a dataset accepts. */
 final class SchemaRules {
-    private static final int MAX_TYPES = 100_000;
-    static final int MAX_DECIMAL_DIGITS = 1000;
+    private static final int MAX_SCHEMAS = 1024;
+    private static final int MAX_SCHEMA_CHARS = 2 << 20;
+    private static final int MAX_DATASET_CHARS = 8 << 20;
+    private static final int MAX_BRANCHES = 256;
+    private static final int MAX_NAME_CHARS = 1024;
 
     private SchemaRules() {}
 
-    /** Bounds a schema's depth and size, which bounds every walk over its values. */
+    /** Every node and client holds the text of every schema. */
+    static void checkRoom(List<String> registered, String next) {
+        Limits.check("The length of a schema's text", next.length(), MAX_SCHEMA_CHARS);
+        Limits.check("The number of the dataset's schemas", registered.size() + 1L, MAX_SCHEMAS);
+        Limits.check(
+                "The length of the dataset's schemas together",
+                registered.stream().mapToLong(String::length).sum() + next.length(),
+                MAX_DATASET_CHARS);
+    }
+
+    /** For a caller's schema, which may have been built rather than parsed. */
     static void checkShape(Schema schema) {
-        countTypes(schema, 0);
+        SchemaParser.checkSize(schema);
+        for (Schema type : Types.all(schema)) {
+            Limits.check(
+                    "The number of a union's branches", Types.branches(type).size(), MAX_BRANCHES);
+        }
     }
 
-    private static int countTypes(Schema schema, int depth) {
-        Limits.check("The nesting of the schema (which may not be recursive)", depth, Limits.NESTING_DEPTH);
-        if (Kind.of(schema) == Kind.DECIMAL) {
-            Limits.check("A decimal's precision", Types.decimal(schema).getPrecision(), MAX_DECIMAL_DIGITS);
+    static void checkNew(Schema schema) {
+        checkShape(schema);
+        for (Schema type : Types.all(schema)) {
+            switch (type.getType()) {
+                case RECORD -> type.getFields().forEach(field -> checkField(type, field));
+                case ENUM -> type.getEnumSymbols().forEach(SchemaRules::checkName);
+                case FIXED ->
+                    Limits.check(
+                            "The size of " + Types.describe(type),
+                            type.getFixedSize(),
+                            Kind.of(type) == Kind.DECIMAL ? SchemaParser.MAX_DECIMAL_DIGITS : Limits.VALUE_BYTES);
+                default -> {}
+            }
         }
-        List<Schema> children = switch (schema.getType()) {
-            case RECORD -> schema.getFields().stream().map(Schema.Field::schema).toList();
-            case ARRAY -> List.of(schema.getElementType());
-            case MAP -> List.of(schema.getValueType());
-            case UNION -> schema.getTypes();
-            default -> List.of();
-        };
-        int count = 1;
-        for (Schema child : children) {
-            count += countTypes(child, schema.isUnion() ? depth : depth + 1);
-            Limits.check("The number of types in the schema", count, MAX_TYPES);
-        }
-        return count;
     }
 
-    static void checkKey(List<String> columns, Schema row, Schema firstRow) {
+    private static void checkField(Schema record, Schema.Field field) {
+        checkName(field.name());
+        for (String alias : field.aliases()) {
+            Schema.Field named = Names.byNameOrAlias(record, alias);
+            if (named == null || named.pos() != field.pos()) {
+                throw new Misfit("has the alias '" + alias + "', which another field has too").in(field.name());
+            }
+        }
+        if (field.hasDefaultValue()) {
+            Cursor unused = Defaults.read(field);
+        }
+    }
+
+    /** JSON repeats a name for each value that uses it. */
+    private static void checkName(String name) {
+        Limits.check("The length of a name in the schema", name.length(), MAX_NAME_CHARS);
+    }
+
+    static void checkKey(List<String> columns, Schema row, Schema earlierRow) {
         for (String column : columns) {
             Schema.Field field = row.getField(column);
             if (field == null) {
@@ -52,157 +80,69 @@ final class SchemaRules {
                     throw new Misfit("can't be a key column, as it is " + Types.describe(type)).in(column);
                 default -> {}
             }
-            Schema first = Types.nonNull(firstRow.getField(column).schema());
-            if (!sameType(first, type)
-                    && !(Kind.of(first).isInteger() && Kind.of(type).isInteger())) {
-                throw new Misfit("is a key column of " + Types.describe(first) + ", not " + Types.describe(type))
+            Schema earlier = Types.nonNull(earlierRow.getField(column).schema());
+            if (!Types.same(earlier, type)
+                    && !(Kind.of(earlier).isInteger() && Kind.of(type).isInteger())) {
+                throw new Misfit("is a key column of " + Types.describe(earlier) + ", not " + Types.describe(type))
                         .in(column);
             }
         }
     }
 
     static void checkEvolution(Schema earlier, int earlierId, Schema next) {
-        checkReadable(earlier, next, "the new schema", "schema " + earlierId);
-        checkReadable(next, earlier, "schema " + earlierId, "the new schema");
+        Resolution.ofRecords(earlier, next).check("schema " + earlierId, "the new schema");
+        Resolution.ofRecords(next, earlier).check("the new schema", "schema " + earlierId);
     }
 
-    /** Refuses unless every value of the writer's schema has a meaning in the reader's. */
-    static void checkReadable(Schema writer, Schema reader, String readerName, String writerName) {
-        for (Schema from : Types.branches(writer)) {
-            int branch = branchFor(from, reader);
-            if (branch < 0 || !knowsSymbols(Types.branches(reader).get(branch), from)) {
-                throw new Misfit("is " + Types.describe(writer) + " in " + writerName + ", which can't be read as "
-                        + Types.describe(reader) + " in " + readerName);
-            }
-            Schema to = Types.branches(reader).get(branch);
-            if (to.getType() == Schema.Type.RECORD) {
-                checkOmitted(from, to, "is required in " + readerName + " and missing from " + writerName);
-            }
-            forEachChild(from, to, (inner, outer) -> checkReadable(inner, outer, readerName, writerName));
-        }
-    }
-
-    /** The index of the reader's branch that reads a writer's, or -1. A schema that is no union is its own branch. */
-    static int branchFor(Schema from, Schema reader) {
-        List<Schema> branches = Types.branches(reader);
-        int best = -1;
-        int bestRank = 0;
-        for (int i = 0; i < branches.size(); i++) {
-            Schema to = branches.get(i);
-            int rank = sameType(from, to) ? (from.getName().equals(to.getName()) ? 3 : 2) : widens(from, to) ? 1 : 0;
-            if (rank > bestRank) {
-                best = i;
-                bestRank = rank;
-            }
-        }
-        return best;
-    }
-
-    static boolean isWritable(Schema input, Schema target) {
-        try {
-            checkWritable(input, target);
-            return true;
-        } catch (Misfit e) {
-            return false;
-        }
-    }
-
-    /** Refuses unless input can be encoded under the target with nothing lost. Nulls and ranges are left to each row. */
-    static void checkWritable(Schema input, Schema target) {
-        for (Schema from : Types.branches(input)) {
-            if (from.getType() == Schema.Type.NULL) {
+    /**
+     * Refuses a change of name that would hide a field's stored values: one of letter case without an alias, and the
+     * loss of an alias.
+     *
+     * @param wasUsed whether any schema has had a field of that name
+     */
+    static void checkRenames(Schema earlier, Schema next, Predicate<String> wasUsed) {
+        for (Schema from : Types.branches(earlier)) {
+            int index = Branches.same(earlier, from, next);
+            if (index == Branches.NONE) {
                 continue;
             }
-            int branch = branchFor(from, target);
-            Schema to =
-                    branch < 0 ? Types.nonNull(target) : Types.branches(target).get(branch);
-            if (branch < 0 ? !fitsRowByRow(from, to) : !hasSymbols(to, from)) {
-                throw new Misfit("is " + Types.describe(from) + ", but the dataset has " + Types.describe(target));
-            }
-            if (to.getType() == Schema.Type.RECORD) {
-                for (Schema.Field field : from.getFields()) {
-                    if (to.getField(field.name()) == null) {
-                        throw Misfit.unknownField(to, field.name());
-                    }
-                }
-                checkOmitted(from, to, "is missing, and has no default");
-            }
-            forEachChild(from, to, SchemaRules::checkWritable);
-        }
-    }
-
-    private static void checkOmitted(Schema from, Schema to, String problem) {
-        for (Schema.Field field : to.getFields()) {
-            if (from.getField(field.name()) == null && !Types.isOptional(field)) {
-                throw new Misfit(problem).in(field.name());
+            Schema to = Types.branches(next).get(index);
+            switch (to.getType()) {
+                case ARRAY -> checkRenames(from.getElementType(), to.getElementType(), wasUsed);
+                case MAP -> checkRenames(from.getValueType(), to.getValueType(), wasUsed);
+                case RECORD -> from.getFields().forEach(field -> checkRename(from, field, to, wasUsed));
+                default -> {}
             }
         }
     }
 
-    private static void forEachChild(Schema from, Schema to, BiConsumer<Schema, Schema> check) {
-        switch (to.getType()) {
-            case ARRAY -> check.accept(from.getElementType(), to.getElementType());
-            case MAP -> check.accept(from.getValueType(), to.getValueType());
-            case RECORD -> {
-                for (Schema.Field field : from.getFields()) {
-                    Schema.Field other = to.getField(field.name());
-                    try {
-                        if (other != null) {
-                            check.accept(field.schema(), other.schema());
-                        }
-                    } catch (Misfit e) {
-                        throw e.in(field.name());
-                    }
-                }
+    private static void checkRename(Schema earlier, Schema.Field field, Schema next, Predicate<String> wasUsed) {
+        Schema.Field kept = Names.counterpart(earlier, field, next);
+        if (kept == null) {
+            Schema.Field respelled = Names.target(earlier, field, next);
+            if (respelled != null) {
+                throw needsAlias(respelled, field.name());
             }
-            default -> {}
+            return;
+        }
+        // A field that goes back to an old name is still found through the aliases of the schemas in between.
+        boolean goesBack = field.aliases().contains(kept.name());
+        for (String name : Names.all(earlier, field)) {
+            boolean known = name.equals(kept.name()) || kept.aliases().contains(name);
+            boolean taken = !known && next.getField(name) != null;
+            if (taken || (!known && !goesBack && wasUsed.test(name))) {
+                throw needsAlias(kept, name);
+            }
+        }
+        try {
+            checkRenames(field.schema(), kept.schema(), wasUsed);
+        } catch (Misfit e) {
+            throw e.in(kept.name());
         }
     }
 
-    private static boolean sameType(Schema a, Schema b) {
-        Kind kind = Kind.of(a);
-        if (kind != Kind.of(b) || a.getType() != b.getType()) {
-            return false;
-        }
-        if (a.getType() == Schema.Type.FIXED && a.getFixedSize() != b.getFixedSize()) {
-            return false;
-        }
-        if (kind == Kind.DECIMAL) {
-            return Types.decimal(a).equals(Types.decimal(b));
-        }
-        return !kind.isTemporal()
-                || a.getLogicalType().getName().equals(b.getLogicalType().getName());
-    }
-
-    private static boolean widens(Schema from, Schema to) {
-        Kind wide = Kind.of(to);
-        return switch (Kind.of(from)) {
-            case INT -> wide == Kind.LONG || wide == Kind.FLOAT || wide == Kind.DOUBLE;
-            case LONG -> wide == Kind.FLOAT || wide == Kind.DOUBLE;
-            case FLOAT -> wide == Kind.DOUBLE;
-            default -> false;
-        };
-    }
-
-    private static boolean fitsRowByRow(Schema from, Schema to) {
-        Kind target = Kind.of(to);
-        return switch (Kind.of(from)) {
-            case LONG -> target == Kind.INT;
-            case ENUM -> target == Kind.STRING;
-            case STRING -> target == Kind.ENUM || target == Kind.UUID || target.isTemporal();
-            case DECIMAL ->
-                target == Kind.DECIMAL
-                        && Types.decimal(from).getScale() == Types.decimal(to).getScale();
-            default -> false;
-        };
-    }
-
-    private static boolean knowsSymbols(Schema to, Schema from) {
-        return hasSymbols(to, from) || (to.getType() == Schema.Type.ENUM && to.getEnumDefault() != null);
-    }
-
-    private static boolean hasSymbols(Schema to, Schema from) {
-        return to.getType() != Schema.Type.ENUM
-                || from.getEnumSymbols().stream().allMatch(to::hasEnumSymbol);
+    private static Misfit needsAlias(Schema.Field field, String earlierName) {
+        return new Misfit("needs the alias '" + earlierName + "', or what is stored under that name would be lost")
+                .in(field.name());
     }
 }

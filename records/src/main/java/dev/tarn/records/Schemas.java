@@ -1,37 +1,72 @@
 package dev.tarn.records;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Suppliers;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
-import org.apache.avro.NameValidator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** The registered schemas of a dataset. Ids start at 1. A value's schema is its row's without the key columns. */
+/**
+ * The registered schemas of a dataset. Ids start at 1. A value's schema is its row's without the key columns.
+ *
+ * <p>A schema is parsed when it is first needed. One that can't be parsed keeps its id, and is otherwise passed over:
+ * only a value that names it is refused.
+ */
 public final class Schemas {
+    private record Text(String text, List<String> keyColumns) {}
+
+    private record Parsed(Schema row, Schema value) {}
+
+    /** Each new schema makes a new codec, and those share what the earlier ones have parsed. */
+    private static final Memo<Text, Parsed> PARSED = Memo.shared(Schemas::parseRegistered);
+
     private final String dataset;
     private final List<String> keyColumns;
-    private final List<Schema> rows;
-    private final List<Schema> values;
+    private final List<String> texts;
+    private final boolean newestOnly;
+    private final PerSchema<Parsed> parsed;
+    /** Why a schema can't be used, once that has been found. Threads that race find the same. */
+    private final @Nullable String[] faults;
+
+    private final Supplier<Integer> currentId =
+            Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
+    private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
+    private final PerSchema<Map<String, String>> firstNames;
+    private final PerSchema<PerSchema<RecordResolution>> resolutions;
     private final Memo<Schema, OptionalInt> matches = Memo.byIdentity(this::match);
 
-    Schemas(DatasetSpec spec, List<String> registered) {
+    Schemas(DatasetSpec spec, List<String> registered, boolean newestOnly) {
         dataset = spec.getName();
         keyColumns = List.copyOf(spec.getKeyColumnsList());
-        rows = registered.stream().map(Schemas::parse).toList();
-        values = rows.stream().map(this::withoutKey).toList();
+        texts = registered;
+        this.newestOnly = newestOnly;
+        parsed = new PerSchema<>(texts.size(), this::load);
+        faults = new String[texts.size()];
+        firstNames = new PerSchema<>(texts.size(), id -> new ConcurrentHashMap<>());
+        resolutions = new PerSchema<>(
+                texts.size(),
+                reader -> new PerSchema<>(texts.size(), writer -> Resolution.ofRecords(value(writer), value(reader))));
     }
 
-    /** Parses an Avro record schema. Fields may have any name, as the columns of Parquet and CSV files do. */
+    /**
+     * Parses an Avro record schema, in bounded time. Fields may have any name, as the columns of Parquet and CSV files
+     * do.
+     */
     public static Schema parse(String text) {
-        Schema schema;
-        try {
-            schema = new Schema.Parser(NameValidator.NO_VALIDATION).parse(text);
-        } catch (RuntimeException e) {
-            throw new Misfit("The schema is not valid Avro: " + e.getMessage());
-        }
+        Schema schema = SchemaParser.parse(text);
         if (schema.getType() != Schema.Type.RECORD) {
             throw new Misfit("The schema must be a record, not " + Types.describe(schema));
         }
@@ -42,19 +77,41 @@ public final class Schemas {
         return keyColumns;
     }
 
-    /** Also the number of schemas: 0 before the first is registered. */
+    /** The number of schemas: 0 before the first is registered. */
     public int newestId() {
-        return rows.size();
+        return texts.size();
+    }
+
+    /** The id of the newest schema that can be used, which is the one that reads show; 0 if there is none. */
+    public int currentId() {
+        return currentId.get();
     }
 
     /** With the key columns. */
     public Schema row(int id) {
-        return rows.get(index(id));
+        return parsed.get(id).row;
     }
 
     /** Without the key columns. */
     public Schema value(int id) {
-        return values.get(index(id));
+        return parsed.get(id).value;
+    }
+
+    public Schema newestRow() {
+        return row(currentId());
+    }
+
+    public Schema newestValue() {
+        return value(currentId());
+    }
+
+    /** The type of a key column or a field, in the newest schema that has it. */
+    public Optional<Schema> fieldType(String name) {
+        return usableIds()
+                .mapToObj(id -> Optional.ofNullable(Names.find(row(id), name)))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .map(Schema.Field::schema);
     }
 
     /**
@@ -63,18 +120,32 @@ public final class Schemas {
      */
     public void checkNext(String text) {
         refuseBytes();
+        SchemaRules.checkRoom(texts, text);
         Schema next = parse(text);
-        SchemaRules.checkShape(next);
-        SchemaRules.checkKey(keyColumns, next, rows.isEmpty() ? next : rows.get(0));
+        SchemaRules.checkNew(next);
+        SchemaRules.checkKey(keyColumns, next, currentId() == 0 ? next : newestRow());
         Schema value = withoutKey(next);
-        for (int id = newestId(); id >= 1; id--) {
-            SchemaRules.checkEvolution(value(id), id, value);
+        Supplier<Set<String>> used = Suppliers.memoize(this::allFieldNames);
+        usableIds().forEach(id -> {
+            checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
+            checkAgainst(
+                    id,
+                    value,
+                    later -> SchemaRules.checkRenames(
+                            value(id), later, name -> used.get().contains(name)));
+        });
+    }
+
+    /** An earlier release had looser rules. A schema that the newest already breaks one with can't be held to it. */
+    private void checkAgainst(int id, Schema next, Consumer<Schema> rule) {
+        if (!passes(() -> rule.accept(next)) && (id == currentId() || passes(() -> rule.accept(newestValue())))) {
+            rule.accept(next);
         }
     }
 
     /**
-     * The registered schema under which rows or values of the given schema are written: one with the same fields, else
-     * the newest that can hold them. A null or a number that it can't hold is refused when that row is encoded.
+     * The newest registered schema that can hold rows or values of the given schema. A null or a number that it can't
+     * hold is refused when that row is encoded.
      */
     public OptionalInt find(Schema input) {
         return matches.get(input);
@@ -85,43 +156,53 @@ public final class Schemas {
      * fields, made nullable if they have no default. Throws, with the field's name, if that doesn't hold the input.
      */
     public String evolve(Schema input) {
+        refuseBytes();
         SchemaRules.checkShape(input);
-        SchemaRules.checkKey(keyColumns, input, rows.isEmpty() ? input : rows.get(0));
-        String text = rows.isEmpty()
-                ? input.toString()
-                : SchemaMerger.merge(row(newestId()), input).toString();
-        SchemaRules.checkWritable(withoutKey(input), withoutKey(parse(text)));
+        Schema next = currentId() == 0 ? SchemaMerger.first(input, keyColumns) : SchemaMerger.merge(newestRow(), input);
+        Conversion.checkFields(input, next, keyColumns);
+        String text = next.toString();
         checkNext(text);
         return text;
+    }
+
+    /** The path of a column of the input that the dataset once had, and that reads no longer show. */
+    public Optional<String> findRemoved(Schema input) {
+        if (currentId() == 0 || holds(currentId(), input)) {
+            return Optional.empty();
+        }
+        return usableIds()
+                .skip(1)
+                .mapToObj(id -> Conversion.findRemoved(input, row(id), newestRow()))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     boolean isBytes() {
         return keyColumns.isEmpty();
     }
 
-    Schema newestValue() {
-        return value(newestId());
+    RecordResolution resolution(int writerId, int readerId) {
+        return resolutions.get(readerId).get(writerId);
     }
 
     /** As {@link #find}, but says why there is none. */
     int require(Schema input) {
-        return find(input).orElseGet(() -> {
-            SchemaRules.checkWritable(withoutKey(input), newestValue());
-            return newestId();
-        });
+        OptionalInt found = find(input);
+        if (found.isEmpty()) {
+            Conversion.checkFields(input, newestRow(), keyColumns);
+        }
+        return newestOnly ? currentId() : found.orElse(currentId());
     }
 
     /** The newest schema with all these fields, so that a writer of a field that was since removed keeps working. */
     int newestWith(Collection<String> fields) {
-        for (int id = newestId(); id >= 1; id--) {
-            Schema row = row(id);
-            if (fields.stream().allMatch(name -> row.getField(name) != null)) {
-                return id;
-            }
+        if (newestOnly || hasAll(currentId(), fields)) {
+            return currentId();
         }
-        return newestId();
+        return usableIds().filter(id -> hasAll(id, fields)).findFirst().orElse(currentId());
     }
 
+    /** A field of a value, by its exact name. */
     Schema.Field field(int id, String name) {
         Schema.Field field = value(id).getField(name);
         if (field == null) {
@@ -132,35 +213,116 @@ public final class Schemas {
         return field;
     }
 
+    /** A field of a value, by any name that input may give it. */
+    Schema.Field target(int id, String name) {
+        Schema.Field column = Names.find(row(id), name);
+        return field(id, column == null ? name : column.name());
+    }
+
+    /** The name that a field had in the first schema that had it. It depends on no schema after {@code id}. */
+    String firstName(int id, String name) {
+        Schema.Field field = field(id, name);
+        return id < firstAliasedId.get() ? name : firstNames.get(id).computeIfAbsent(name, unused -> trace(id, field));
+    }
+
+    private String trace(int id, Schema.Field from) {
+        Schema record = value(id);
+        Schema.Field field = from;
+        for (int earlier = id - 1; earlier >= 1; earlier--) {
+            Schema.Field before = isUsable(earlier) ? Names.counterpart(record, field, value(earlier)) : null;
+            if (before != null) {
+                record = value(earlier);
+                field = before;
+            }
+        }
+        return field.name();
+    }
+
+    /** Most datasets rename nothing, which their text shows without parsing. */
+    private int findFirstAliased() {
+        return IntStream.rangeClosed(1, texts.size())
+                .filter(id -> texts.get(id - 1).contains("aliases"))
+                .findFirst()
+                .orElse(Integer.MAX_VALUE);
+    }
+
     Schema withoutKey(Schema row) {
         return Types.select(row, name -> !keyColumns.contains(name));
     }
 
-    private OptionalInt match(Schema input) {
-        SchemaRules.checkShape(input);
-        Schema value = withoutKey(input);
-        OptionalInt found = OptionalInt.empty();
-        for (int id = newestId(); id >= 1; id--) {
-            if (!SchemaRules.isWritable(value, value(id))) {
-                continue;
+    private boolean hasAll(int id, Collection<String> fields) {
+        Schema row = row(id);
+        for (String name : fields) {
+            if (Names.find(row, name) == null) {
+                return false;
             }
-            if (value.getFields().size() == value(id).getFields().size()) {
-                return OptionalInt.of(id);
-            }
-            found = found.isPresent() ? found : OptionalInt.of(id);
         }
-        return found;
+        return true;
     }
 
-    private int index(int id) {
+    private OptionalInt match(Schema input) {
+        SchemaRules.checkShape(input);
+        return usableIds().filter(id -> holds(id, input)).findFirst();
+    }
+
+    private boolean holds(int id, Schema input) {
+        return passes(() -> Conversion.checkFields(input, row(id), keyColumns));
+    }
+
+    private static boolean passes(Runnable check) {
+        try {
+            check.run();
+            return true;
+        } catch (Misfit e) {
+            return false;
+        }
+    }
+
+    private Set<String> allFieldNames() {
+        return usableIds()
+                .boxed()
+                .flatMap(id -> Types.allFields(value(id)).stream())
+                .map(Schema.Field::name)
+                .collect(toSet());
+    }
+
+    /** Newest first, and parsed only as far as the stream is read. */
+    private IntStream usableIds() {
+        return IntStream.iterate(texts.size(), id -> id >= 1, id -> id - 1).filter(this::isUsable);
+    }
+
+    private boolean isUsable(int id) {
+        try {
+            parsed.get(id);
+            return true;
+        } catch (TarnException unusable) {
+            return false;
+        }
+    }
+
+    private Parsed load(int id) {
         refuseBytes();
-        if (rows.isEmpty()) {
+        if (id == 0 || texts.isEmpty()) {
             throw new Misfit("Dataset " + dataset + " has no schema yet: push to it first, or register one");
         }
-        if (id < 1 || id > rows.size()) {
+        if (id < 1 || id > texts.size()) {
             throw new TarnException(ErrorCode.CORRUPT, "Dataset " + dataset + " has no schema " + id);
         }
-        return id - 1;
+        if (faults[id - 1] == null) {
+            try {
+                return PARSED.get(new Text(texts.get(id - 1), keyColumns));
+            } catch (TarnException e) {
+                faults[id - 1] = e.getMessage();
+            }
+        }
+        throw new TarnException(
+                ErrorCode.CORRUPT, "Schema " + id + " of dataset " + dataset + " can't be used. " + faults[id - 1]);
+    }
+
+    private static Parsed parseRegistered(Text registered) {
+        Schema row = parse(registered.text);
+        SchemaRules.checkKey(registered.keyColumns, row, row);
+        return new Parsed(row, Types.select(row, name -> !registered.keyColumns.contains(name)));
     }
 
     private void refuseBytes() {

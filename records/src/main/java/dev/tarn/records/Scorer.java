@@ -2,6 +2,7 @@ package dev.tarn.records;
 
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class Scorer implements ViewFunction {
     Scorer(Schemas schemas, View.Score score, FloatMath math) {
         this.schemas = schemas;
         this.math = math;
-        field = schemas.field(schemas.newestId(), score.field());
+        field = schemas.field(schemas.currentId(), score.field());
         query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;
         if (!isVector(Types.nonNull(field.schema()))) {
@@ -57,15 +58,19 @@ final class Scorer implements ViewFunction {
     @Override
     public byte[] apply(ByteBuffer value) {
         Cursor in = new Cursor(value);
-        return scoreField(skipToVector(schemas.value(in.readSchemaId()), in), in);
+        int id = in.readSchemaId();
+        return in.isMixed() ? scoreMixed(id, in) : scoreField(skipToVector(id, in), in);
     }
 
     @Override
     public Span span(ByteBuffer value) {
         Cursor in = new Cursor(value);
-        Schema record = schemas.value(in.readSchemaId());
+        int id = in.readSchemaId();
         int idBytes = in.position();
-        Schema.Field written = skipToVector(record, in);
+        if (in.isMixed()) {
+            return new Span(idBytes, idBytes, value.remaining());
+        }
+        Schema.Field written = skipToVector(id, in);
         int start = in.position();
         if (written != null) {
             in.skip(written.schema());
@@ -76,23 +81,43 @@ final class Scorer implements ViewFunction {
     @Override
     public byte[] applyToExcerpt(ByteBuffer excerpt) {
         Cursor in = new Cursor(excerpt);
-        return scoreField(schemas.value(in.readSchemaId()).getField(field.name()), in);
+        int id = in.readSchemaId();
+        return in.isMixed() ? scoreMixed(id, in) : scoreField(written(id), in);
     }
 
-    /** Null if the record's schema is from before the field. */
-    private Schema.@Nullable Field skipToVector(Schema record, Cursor in) {
-        Schema.Field written = record.getField(field.name());
-        in.skipFields(record, written == null ? 0 : written.pos());
+    /** The field in the schema that wrote a value. Null if that is from before the field. */
+    private Schema.@Nullable Field written(int id) {
+        if (id == schemas.currentId()) {
+            return field;
+        }
+        RecordResolution.Link link = toNewest(id).to(field);
+        return link == null ? null : link.from();
+    }
+
+    private RecordResolution toNewest(int id) {
+        return schemas.resolution(id, schemas.currentId());
+    }
+
+    private Schema.@Nullable Field skipToVector(int id, Cursor in) {
+        Schema.Field written = written(id);
+        in.skipFields(schemas.value(id), written == null ? 0 : written.pos());
         return written;
     }
 
     private byte[] scoreField(Schema.@Nullable Field written, Cursor in) {
-        if (written == null) {
-            Sink fallback = new Sink();
-            Encoder.writeDefault(field, fallback);
-            return score(field.schema(), new Cursor(fallback.toBytes()));
-        }
-        return score(written.schema(), in);
+        return written == null ? score(field.schema(), Defaults.read(field)) : score(written.schema(), in);
+    }
+
+    private byte[] scoreMixed(int id, Cursor in) {
+        List<MixedRows.Cell> cells =
+                MixedRows.read(schemas, id, schemas.value(id).getFields(), in);
+        Sink vector = new Sink();
+        MixedRows.copy(
+                MixedRows.place(cells, this::toNewest, schemas.newestValue())[field.pos()],
+                field,
+                this::toNewest,
+                vector);
+        return score(field.schema(), new Cursor(vector.toBuffer()));
     }
 
     private byte[] score(Schema type, Cursor in) {

@@ -1,70 +1,127 @@
 package dev.tarn.records;
 
 import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 
-/** Dates and times: a count of the type's units in Avro, ISO-8601 in JSON. */
-final class Times {
+/** Dates, times and durations: a count of the type's units in Avro, ISO-8601 in JSON. */
+public final class Times {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long SECONDS_PER_DAY = 86_400;
     private static final long DAYS_NEAR_EPOCH = 60;
     private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final int MAX_TEXT_CHARS = 100;
 
-    /** Takes +0100, as strftime writes it, beside +01:00, +01 and Z. */
-    private static final DateTimeFormatter WITH_OFFSET = new DateTimeFormatterBuilder()
+    /** ISO-8601, and as warehouses write it: a space for the T, and a zone such as " UTC", " -0800" or "+01". */
+    private static final DateTimeFormatter DATE_TIME = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .optionalStart()
+            .appendPattern("['T'][' ']")
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .appendPattern("[' ']")
+            .optionalStart()
+            .appendOffset("+HH:MM:ss", "UTC")
+            .optionalEnd()
             .appendPattern("[XXXXX][X]")
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
+    /** The digits of a date and a time without separators, such as 20260101120000. */
+    private static final Pattern COMPACT = Pattern.compile(
+            "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])([01]\\d|2[0-3])[0-5]\\d([0-5]\\d(\\d{3})?)?");
+
+    private static final long FIRST_USUAL_DAY = LocalDate.of(1990, 1, 1).toEpochDay();
+    private static final long LAST_USUAL_DAY = LocalDate.of(2100, 1, 1).toEpochDay();
+
     private Times() {}
 
-    /** Takes a java.time value, its text, or the count itself. A fraction finer than the unit is refused. */
-    static long toUnits(Schema schema, Object value, boolean fromJson) {
-        Kind kind = Kind.of(schema);
-        if (value instanceof Number) {
-            long units = Numbers.toLong(value);
-            if (!isValid(schema, units)) {
-                throw new ArithmeticException();
-            }
-            if (fromJson && !isPlausible(schema, units)) {
-                throw new Misfit("counts " + schema.getLogicalType().getName() + ", so " + units + " would be "
-                        + toText(schema, units) + ". It is likely in another unit: write it in ISO-8601");
-            }
-            return units;
-        }
-        TemporalAccessor time = value instanceof TemporalAccessor given ? given : parse(kind, value.toString());
-        return switch (kind) {
-            case DATE -> LocalDate.from(time).toEpochDay();
-            case TIME ->
-                count(schema, Instant.ofEpochSecond(0, LocalTime.from(time).toNanoOfDay()));
-            case LOCAL_TIMESTAMP -> count(schema, LocalDateTime.from(time).toInstant(ZoneOffset.UTC));
-            default -> count(schema, Instant.from(time));
-        };
+    /** Reads a date, or a date and a time. Without a zone it counts as UTC. Throws DateTimeException for other text. */
+    public static Instant parseInstant(String text) {
+        TemporalAccessor parsed = DATE_TIME.parse(text.strip());
+        return LocalDate.from(parsed)
+                .atTime(Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT))
+                .toInstant(Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC));
     }
 
-    /** Text doesn't name its unit. One that is off by 1,000 puts a recent time close to 1970, or millennia ahead. */
-    private static boolean isPlausible(Schema schema, long units) {
-        return switch (Kind.of(schema)) {
-            case TIME -> true;
-            case DATE -> Math.abs(units) <= LAST_DAY;
-            default -> {
-                long days = Math.abs(units / perSecond(schema) / SECONDS_PER_DAY);
-                yield units == 0 || (days >= DAYS_NEAR_EPOCH && days <= LAST_DAY);
-            }
-        };
+    /** Takes a java.time value, its text, or a bare count. A fraction finer than the unit is refused. */
+    static long toUnits(Schema schema, Object value) {
+        Kind kind = Kind.of(schema);
+        if (value instanceof Number) {
+            return checkedCount(schema, Numbers.toLong(value));
+        }
+        Object time = value instanceof CharSequence text ? parse(kind, text) : value;
+        if (time instanceof OffsetDateTime || time instanceof ZonedDateTime) {
+            time = Instant.from((TemporalAccessor) time);
+        }
+        if (kind == Kind.DATE && time instanceof LocalDate date) {
+            return date.toEpochDay();
+        } else if (kind == Kind.TIME && time instanceof LocalTime clock) {
+            return count(schema, Duration.ofNanos(clock.toNanoOfDay()));
+        } else if (kind == Kind.LOCAL_TIMESTAMP && time instanceof LocalDateTime local) {
+            return count(schema, Duration.between(Instant.EPOCH, local.toInstant(ZoneOffset.UTC)));
+        } else if (kind == Kind.TIMESTAMP && time instanceof Instant instant) {
+            return count(schema, Duration.between(Instant.EPOCH, instant));
+        } else if (kind == Kind.DURATION && time instanceof Duration duration) {
+            return count(schema, duration);
+        }
+        throw new DateTimeException("It is another kind of time");
+    }
+
+    /** From the units of one type to those of another of its kind. */
+    static long convert(Schema from, long units, Schema to) {
+        if (!isValid(from, units)) {
+            throw new ArithmeticException();
+        }
+        if (Kind.of(from) == Kind.DATE || perSecond(from) == perSecond(to)) {
+            return units;
+        }
+        return count(to, toDuration(from, units));
+    }
+
+    /** A bare count doesn't name its unit. One that is off by 1,000 puts a recent time close to 1970, or far ahead. */
+    private static long checkedCount(Schema schema, long units) {
+        if (!isValid(schema, units)) {
+            throw new ArithmeticException();
+        }
+        Kind kind = Kind.of(schema);
+        if (kind == Kind.TIME || kind == Kind.DURATION || units == 0) {
+            return units;
+        }
+        long days = kind == Kind.DATE ? units : units / perSecond(schema) / SECONDS_PER_DAY;
+        boolean inRange = days >= -LAST_DAY && days <= LAST_DAY;
+        if (inRange && days >= FIRST_USUAL_DAY && days <= LAST_USUAL_DAY) {
+            return units;
+        }
+        if (COMPACT.matcher(Long.toString(units)).matches()) {
+            throw implausible(schema, units, "It looks like a date and a time without separators");
+        }
+        if (!inRange || (kind != Kind.DATE && Math.abs(days) < DAYS_NEAR_EPOCH)) {
+            throw implausible(schema, units, "It is likely in another unit");
+        }
+        return units;
+    }
+
+    private static Misfit implausible(Schema schema, long units, String cause) {
+        return new Misfit("counts " + Types.describe(schema) + ", so " + units + " would be " + toText(schema, units)
+                + ". " + cause + ": write it in ISO-8601");
     }
 
     static boolean isValid(Schema schema, long units) {
@@ -76,40 +133,56 @@ final class Times {
         if (kind == Kind.DATE) {
             return LocalDate.ofEpochDay(units).toString();
         }
-        long perSecond = perSecond(schema);
-        Instant instant = Instant.ofEpochSecond(
-                Math.floorDiv(units, perSecond), Math.floorMod(units, perSecond) * (NANOS_PER_SECOND / perSecond));
+        Duration length = toDuration(schema, units);
+        Instant instant = Instant.EPOCH.plus(length);
         return switch (kind) {
+            case DURATION -> length.toString();
             case TIME -> DateTimeFormatter.ISO_LOCAL_TIME.format(instant.atOffset(ZoneOffset.UTC));
             case LOCAL_TIMESTAMP -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(instant.atOffset(ZoneOffset.UTC));
             default -> instant.toString();
         };
     }
 
-    private static TemporalAccessor parse(Kind kind, String text) {
-        String iso = text.replace(' ', 'T');
+    private static Object parse(Kind kind, CharSequence text) {
+        if (text.length() > MAX_TEXT_CHARS) {
+            throw new DateTimeException("It is too long");
+        }
+        String plain = text.toString();
         return switch (kind) {
-            case DATE -> LocalDate.parse(iso);
-            case TIME -> LocalTime.parse(iso);
-            case LOCAL_TIMESTAMP -> LocalDateTime.parse(iso);
-            default -> OffsetDateTime.parse(iso, WITH_OFFSET);
+            case TIME -> LocalTime.parse(plain);
+            case DURATION -> Duration.parse(plain);
+            default -> DATE_TIME.parseBest(plain, OffsetDateTime::from, LocalDateTime::from, LocalDate::from);
         };
     }
 
-    private static long count(Schema schema, Instant instant) {
+    private static Duration toDuration(Schema schema, long units) {
+        long perSecond = perSecond(schema);
+        return Duration.ofSeconds(
+                Math.floorDiv(units, perSecond), Math.floorMod(units, perSecond) * (NANOS_PER_SECOND / perSecond));
+    }
+
+    private static long count(Schema schema, Duration length) {
+        long seconds = length.getSeconds();
+        int nanos = length.getNano();
         long perSecond = perSecond(schema);
         long unitNanos = NANOS_PER_SECOND / perSecond;
-        if (instant.getNano() % unitNanos != 0) {
+        if (nanos % unitNanos != 0) {
             throw new ArithmeticException();
         }
-        return BigInteger.valueOf(instant.getEpochSecond())
+        return BigInteger.valueOf(seconds)
                 .multiply(BigInteger.valueOf(perSecond))
-                .add(BigInteger.valueOf(instant.getNano() / unitNanos))
+                .add(BigInteger.valueOf(nanos / unitNanos))
                 .longValueExact();
     }
 
+    /** The name of a time's logical type. Avro knows no durations in a long, so theirs is only a property. */
+    static String unit(Schema schema) {
+        LogicalType known = schema.getLogicalType();
+        return known != null ? known.getName() : schema.getProp(LogicalType.LOGICAL_TYPE_PROP);
+    }
+
     private static long perSecond(Schema schema) {
-        String name = schema.getLogicalType().getName();
+        String name = unit(schema);
         return name.endsWith("millis") ? 1_000 : name.endsWith("micros") ? 1_000_000 : NANOS_PER_SECOND;
     }
 }

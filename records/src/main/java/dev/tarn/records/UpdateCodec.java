@@ -5,77 +5,148 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.Limits;
-import java.util.HashMap;
+import dev.tarn.records.MixedRows.Part;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Partial updates: new values for some top-level fields of a record. */
+/** Partial updates of a record's top-level fields: new values, amounts to add, and items to append. */
 public final class UpdateCodec {
     /** Stands in place of the schema id at the start of an unfinished row. */
     public static final byte UNFINISHED = 0;
 
-    private record Source(Schema type, Cursor bytes, int start) {}
-
     private final Schemas schemas;
+
+    private interface FieldEncoder {
+        byte[] encode(Schema.Field field, String column, @Nullable Object value);
+    }
 
     UpdateCodec(Schemas schemas) {
         this.schemas = schemas;
     }
 
     public FieldUpdates fromJson(JsonNode fields) {
-        return fromJava(Maps.toMap(ValueCodec.fieldNames(fields), fields::get));
+        return fromJava(toMap(fields));
     }
 
-    /** Values may be Avro's generic data, plain Java values or JSON nodes. */
+    /** Values may be Avro's generic data, plain Java values, JSON nodes or {@link Untyped} text. */
     public FieldUpdates fromJava(Map<String, ?> fields) {
-        requireSome(fields);
-        int id = schemas.newestWith(fields.keySet());
-        FieldUpdates.Builder builder = FieldUpdates.newBuilder().setSchemaId(id);
-        for (Map.Entry<String, ?> field : fields.entrySet()) {
-            Sink out = new Sink();
-            Encoder.writeField(schemas.field(id, field.getKey()), field.getValue(), out);
-            builder.putFields(field.getKey(), ByteString.copyFrom(out.toValue()));
-        }
-        FieldUpdates updates = builder.build();
-        Limits.check("An update's size in bytes", updates.getSerializedSize(), Limits.VALUE_BYTES);
-        return updates;
+        return encode(fields, (field, column, value) -> encodeValue(field, null, value, false));
     }
 
-    /** From text, as Redis gives it: a field whose JSON is a string takes the text itself, and any other its JSON. */
+    /** From text, as {@link Untyped} reads it. */
     public FieldUpdates fromText(Map<String, String> fields) {
-        int id = schemas.newestWith(fields.keySet());
-        Map<String, Object> values = new HashMap<>();
-        fields.forEach((name, text) -> values.put(name, parse(schemas.field(id, name), text)));
-        return fromJava(values);
+        return fromJava(Maps.transformValues(fields, Untyped::of));
     }
 
-    private static Object parse(Schema.Field field, String text) {
-        Kind kind = Kind.of(Types.nonNull(field.schema()));
-        if (kind == Kind.STRING || kind == Kind.ENUM || kind == Kind.BYTES || kind == Kind.FIXED) {
-            return text;
-        }
-        try {
-            return Json.parse(text);
-        } catch (Misfit notJson) {
-            return text;
-        }
+    /** Sets the row's own columns, other than the key's. */
+    FieldUpdates fromRow(GenericRecord row) {
+        Schema source = row.getSchema();
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        source.getFields().forEach(column -> fields.put(column.name(), row.get(column.pos())));
+        return encode(
+                withoutKey(fields),
+                (field, column, value) ->
+                        encodeValue(field, source.getField(column).schema(), value, false));
+    }
+
+    FieldUpdates fromJsonRow(JsonNode row) {
+        return encode(withoutKey(toMap(row)), (field, column, value) -> encodeValue(field, null, value, true));
+    }
+
+    /** The numbers to add to some fields. */
+    public FieldUpdates amounts(Map<String, ?> fields) {
+        return encode(fields, (field, column, value) -> Amounts.encode(field, value));
+    }
+
+    public FieldUpdates amounts(JsonNode fields) {
+        return amounts(toMap(fields));
+    }
+
+    /** The items to append to some fields, as a list for each. */
+    public FieldUpdates items(Map<String, ?> fields) {
+        FieldUpdates items = encode(fields, (field, column, value) -> {
+            requireArray(field);
+            return encodeValue(field, null, value, false);
+        });
+        validateItems(items);
+        return items;
+    }
+
+    public FieldUpdates items(JsonNode fields) {
+        return items(toMap(fields));
     }
 
     /** Throws unless each field is in the schema that the update names, and has a value of its type. */
     public void validate(FieldUpdates updates) {
-        schemas.value(updates.getSchemaId());
-        requireSome(updates.getFieldsMap());
-        updates.getFieldsMap()
-                .forEach((name, bytes) -> Validator.checkToEnd(
-                        schemas.field(updates.getSchemaId(), name).schema(), new Cursor(bytes.asReadOnlyByteBuffer())));
+        forEach(updates, (field, bytes) -> Validator.check(field.schema(), bytes));
     }
 
-    private static void requireSome(Map<String, ?> fields) {
-        if (fields.isEmpty()) {
-            throw new Misfit("An update must set at least one field");
+    public void validateAmounts(FieldUpdates amounts) {
+        forEach(amounts, Amounts::validate);
+    }
+
+    public void validateItems(FieldUpdates items) {
+        forEach(items, (field, bytes) -> {
+            requireArray(field);
+            Validator.check(field.schema(), bytes);
+            Schema type = field.schema();
+            if (type.isUnion() && new Cursor(bytes).readChoice(type.getTypes()).isNullable()) {
+                throw new Misfit("takes a list of items to append, not null").in(field.name());
+            }
+        });
+    }
+
+    /**
+     * Appends to one field, oldest first, as the fewest parts that hold their last items. That is one part, unless the
+     * items' type differs between their schemas.
+     */
+    public List<FieldPart> concat(List<FieldPart> appends, int keepLast) {
+        List<Part> parts = new ArrayList<>();
+        appends.forEach(part ->
+                parts.add(new Part(part.schemaId(), field(part), part.bytes().slice())));
+        return RowEditor.keepLast(schemas, parts, keepLast).stream()
+                .map(part -> new FieldPart(part.schemaId(), part.field().name(), part.bytes()))
+                .toList();
+    }
+
+    /** The number of items in an append. */
+    public int count(FieldPart items) {
+        return Items.read(field(items).schema(), new Cursor(items.bytes())).count();
+    }
+
+    /** The same for all the names of a field that was renamed. It depends on no later schema. */
+    public String column(int schemaId, String name) {
+        return schemas.firstName(schemaId, name);
+    }
+
+    /** Whether the field's amounts are big-endian longs, rather than doubles. */
+    public boolean isWholeNumber(int schemaId, String name) {
+        return Amounts.isWhole(schemas.field(schemaId, name));
+    }
+
+    /** Starts to change a value, or with null an absent key. */
+    public RowEditor edit(@Nullable ByteBuffer value) {
+        return new RowEditor(schemas, value);
+    }
+
+    /** Applies sets, oldest first, to a value or to nothing. See {@link RowEditor#build}. */
+    public byte @Nullable [] merge(byte @Nullable [] value, List<FieldUpdates> updates) {
+        if (updates.isEmpty()) {
+            return value;
         }
+        RowEditor row = edit(value == null ? null : ByteBuffer.wrap(value));
+        for (FieldUpdates update : updates) {
+            update.getFieldsMap()
+                    .forEach((name, bytes) -> row.set(update.getSchemaId(), name, bytes.asReadOnlyByteBuffer()));
+        }
+        return row.build();
     }
 
     /**
@@ -86,48 +157,67 @@ public final class UpdateCodec {
         return length > 0 && value[start] == UNFINISHED && !schemas.isBytes();
     }
 
-    /**
-     * Applies updates, oldest first, to a value or to nothing. The result has the highest schema among its inputs, so it
-     * doesn't depend on which later schemas the caller knows. Fields that nothing gives take their defaults, or null.
-     *
-     * @return null, for an absent key, if there is no value and a required field is not set
-     */
-    public byte @Nullable [] merge(byte @Nullable [] value, List<FieldUpdates> updates) {
-        if (updates.isEmpty()) {
-            return value;
-        }
-        Map<String, Source> sources = new HashMap<>();
-        int id = value == null ? 0 : addFields(new Cursor(value), sources);
-        for (FieldUpdates update : updates) {
-            id = Math.max(id, update.getSchemaId());
-            update.getFieldsMap().forEach((name, bytes) -> {
-                Schema type = schemas.field(update.getSchemaId(), name).schema();
-                sources.put(name, new Source(type, new Cursor(bytes.asReadOnlyByteBuffer()), 0));
-            });
-        }
-        Sink out = Sink.forValue(id);
-        for (Schema.Field field : schemas.value(id).getFields()) {
-            Source source = sources.get(field.name());
-            if (source != null) {
-                source.bytes().seek(source.start());
-                Transcoder.copy(source.type(), field.schema(), source.bytes(), out);
-            } else if (Types.isOptional(field)) {
-                Encoder.writeDefault(field, out);
-            } else {
-                return null;
+    private FieldUpdates encode(Map<String, ?> fields, FieldEncoder encoder) {
+        requireSome(fields);
+        int id = schemas.newestWith(fields.keySet());
+        FieldUpdates.Builder builder = FieldUpdates.newBuilder().setSchemaId(id);
+        long bytes = 0;
+        for (Map.Entry<String, ?> column : fields.entrySet()) {
+            Schema.Field field = schemas.target(id, column.getKey());
+            if (builder.containsFields(field.name())) {
+                throw Misfit.givenTwice(field.name());
             }
+            byte[] value = encoder.encode(field, column.getKey(), column.getValue());
+            bytes += value.length;
+            Limits.check("An update's size in bytes", bytes, Limits.VALUE_BYTES);
+            builder.putFields(field.name(), ByteString.copyFrom(value));
         }
-        return out.toBytes();
+        FieldUpdates updates = builder.build();
+        Limits.check("An update's size in bytes", updates.getSerializedSize(), Limits.VALUE_BYTES);
+        return updates;
     }
 
-    /** Returns the value's schema id. */
-    private int addFields(Cursor value, Map<String, Source> sources) {
-        int id = value.readSchemaId();
-        Schema schema = schemas.value(id);
-        int[] starts = value.locateFields(schema);
-        for (Schema.Field field : schema.getFields()) {
-            sources.put(field.name(), new Source(field.schema(), value, starts[field.pos()]));
+    private static byte[] encodeValue(
+            Schema.Field field, @Nullable Schema source, @Nullable Object value, boolean fromFile) {
+        Sink out = new Sink();
+        new Encoder(out, fromFile).writeField(field, source, value);
+        return out.toValue();
+    }
+
+    private Map<String, ?> withoutKey(Map<String, ?> columns) {
+        Schema row = schemas.newestRow();
+        return Maps.filterKeys(columns, name -> {
+            Schema.Field field = Names.find(row, name);
+            return field == null || !schemas.keyColumns().contains(field.name());
+        });
+    }
+
+    private void forEach(FieldUpdates updates, BiConsumer<Schema.Field, ByteBuffer> check) {
+        schemas.value(updates.getSchemaId());
+        requireSome(updates.getFieldsMap());
+        updates.getFieldsMap()
+                .forEach((name, bytes) ->
+                        check.accept(schemas.field(updates.getSchemaId(), name), bytes.asReadOnlyByteBuffer()));
+    }
+
+    private Schema.Field field(FieldPart part) {
+        return schemas.field(part.schemaId(), part.name());
+    }
+
+    private static Map<String, JsonNode> toMap(JsonNode fields) {
+        return Maps.toMap(ValueCodec.fieldNames(fields), fields::get);
+    }
+
+    private static void requireArray(Schema.Field field) {
+        if (Types.nonNull(field.schema()).getType() != Schema.Type.ARRAY) {
+            throw new Misfit("is " + Types.describe(field.schema()) + "; only an array can be appended to")
+                    .in(field.name());
         }
-        return id;
+    }
+
+    private static void requireSome(Map<String, ?> fields) {
+        if (fields.isEmpty()) {
+            throw new Misfit("An update must set at least one field");
+        }
     }
 }

@@ -1,36 +1,73 @@
 package dev.tarn.records;
 
 import com.google.common.base.Utf8;
-import dev.tarn.protocol.Limits;
+import dev.tarn.records.MixedRows.Cell;
+import dev.tarn.records.MixedRows.Part;
+import java.nio.ByteBuffer;
 import org.apache.avro.Schema;
 
 /** Checks that bytes are a value of a schema, so that every later reader can decode them. */
 final class Validator {
     private final Cursor in;
-    /** Nulls and empty records take no bytes, so the value's size alone doesn't bound the work. */
-    private long stepsLeft = 4L * Limits.VALUE_BYTES;
 
     private Validator(Cursor in) {
         this.in = in;
     }
 
-    static void checkToEnd(Schema schema, Cursor in) {
+    static void check(Schema schema, ByteBuffer bytes) {
+        Cursor in = Cursor.ofNewInput(bytes);
         new Validator(in).check(schema);
         in.expectEnd();
     }
 
+    /** With its schema id. It may be a mixed row that was read, and is now put as it is. */
+    static void checkValue(Schemas schemas, ByteBuffer value) {
+        Cursor in = Cursor.ofNewInput(value);
+        Schema schema = schemas.value(in.readSchemaId());
+        new Validator(in).check(schema);
+        if (!in.isMixed()) {
+            in.expectEnd();
+            return;
+        }
+        Cursor again = Cursor.ofNewInput(value);
+        int id = again.readSchemaId();
+        boolean[] given = new boolean[schema.getFields().size()];
+        for (Cell cell : MixedRows.read(schemas, id, schema.getFields(), again)) {
+            RecordResolution.Link link = schemas.resolution(cell.last().schemaId(), id)
+                    .from(cell.last().field());
+            if (link != null) {
+                given[link.to().pos()] = true;
+            }
+            cell.parts().forEach(part -> checkPart(schemas, part, cell));
+        }
+        require(
+                schema.getFields().stream().allMatch(field -> given[field.pos()] || Types.isOptional(field)),
+                "it lacks a required field");
+    }
+
+    private static void checkPart(Schemas schemas, Part part, Cell cell) {
+        check(part.field().schema(), part.bytes());
+        RecordResolution.Link link =
+                schemas.resolution(part.schemaId(), cell.last().schemaId()).from(part.field());
+        require(
+                cell.parts().size() == 1
+                        || (Types.nonNull(part.field().schema()).getType() == Schema.Type.ARRAY
+                                && link != null
+                                && link.to().pos() == cell.last().field().pos()),
+                "it joins parts that are not of one array");
+    }
+
     private void check(Schema schema) {
-        require(--stepsLeft >= 0, "it has too many items");
         switch (Kind.of(schema)) {
             case BOOLEAN -> in.readBoolean();
-            case INT, LONG, DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP -> checkInteger(schema);
+            case INT, LONG, DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP, DURATION -> checkInteger(schema);
             case ENUM -> in.readChoice(schema.getEnumSymbols());
             case UNION -> check(in.readChoice(schema.getTypes()));
-            case RECORD -> schema.getFields().forEach(field -> check(field.schema()));
+            case RECORD -> in.enter(schema.getFields()).forEach(field -> check(field.schema()));
             case ARRAY -> checkItems(schema.getElementType(), false);
             case MAP -> checkItems(schema.getValueType(), true);
             case DECIMAL ->
-                require(in.readBytes(schema).length <= SchemaRules.MAX_DECIMAL_DIGITS, "a decimal is too long");
+                require(in.readBytes(schema).length <= SchemaParser.MAX_DECIMAL_DIGITS, "a decimal is too long");
             default -> {
                 if (schema.getType() == Schema.Type.STRING) {
                     checkString();

@@ -3,12 +3,14 @@ package dev.tarn.records;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -18,14 +20,16 @@ import org.apache.avro.generic.GenericRecord;
  * bytes are taken as they are, and are base64 in JSON.
  */
 public final class ValueCodec {
+    private static final int MAX_PROJECTIONS = 256;
+
     private final Schemas schemas;
     private final ValueReader whole;
     private final Memo<Schema, ValueReader> readers = Memo.byIdentity(this::newReader);
-    private final Memo<Set<String>, ValueReader> projections = Memo.byValue(this::newProjectionReader);
+    private final Memo<Set<String>, ValueReader> projections = Memo.recent(MAX_PROJECTIONS, this::newProjectionReader);
 
     ValueCodec(Schemas schemas) {
         this.schemas = schemas;
-        whole = new ValueReader(schemas, schemas::value, schemas::newestValue);
+        whole = new ValueReader(schemas, this::allFields, schemas::newestValue, false);
     }
 
     /** The schema that a record value names. A reader that doesn't have it yet must wait for it. */
@@ -35,7 +39,7 @@ public final class ValueCodec {
 
     /** From a row or a value, under the schema that {@link Schemas#find} gives. Key columns are left out. */
     public byte[] fromRecord(GenericRecord record) {
-        return encode(schemas.require(record.getSchema()), record);
+        return encode(schemas.require(record.getSchema()), record, false);
     }
 
     /** From Java values by field name, without key columns. */
@@ -53,16 +57,15 @@ public final class ValueCodec {
         return encodeValue(fieldNames(value), value);
     }
 
-    /** As {@link #fromJson}, from an object that also has the key columns. */
+    /** As {@link #fromJson}, from a row of a file: it also has the key columns, and may quote its integers. */
     public byte[] fromJsonRow(JsonNode row) {
-        return encode(schemas.newestWith(fieldNames(row)), row);
+        return encode(schemas.newestWith(fieldNames(row)), row, true);
     }
 
     /** Throws unless the bytes are a value of the schema that they name. Needs no more memory than their size. */
     public void validate(ByteBuffer value) {
         if (!schemas.isBytes()) {
-            Cursor in = new Cursor(value);
-            Validator.checkToEnd(schemas.value(in.readSchemaId()), in);
+            Validator.checkValue(schemas, value);
         }
     }
 
@@ -93,7 +96,7 @@ public final class ValueCodec {
 
     /** Reads the values that a {@code View.Fields} of these names returns. */
     public ValueReader reader(List<String> fields) {
-        return projections.get(Set.copyOf(fields));
+        return projections.get(ImmutableSet.copyOf(fields));
     }
 
     static List<String> fieldNames(JsonNode object) {
@@ -105,7 +108,7 @@ public final class ValueCodec {
 
     static byte[] fromBase64(JsonNode text) {
         try {
-            return Scalars.binary(text.isTextual() ? text.textValue() : text);
+            return Scalars.binary(Objects.requireNonNullElse(Scalars.unwrap(text), text));
         } catch (IllegalArgumentException e) {
             throw new Misfit("Expected bytes as a base64 string, not " + Misfit.show(text));
         }
@@ -114,24 +117,27 @@ public final class ValueCodec {
     private ValueReader newReader(Schema reader) {
         SchemaRules.checkShape(reader);
         Schema value = schemas.withoutKey(reader);
-        return new ValueReader(schemas, schemas::value, () -> value);
+        return new ValueReader(schemas, this::allFields, () -> value, true);
     }
 
     private ValueReader newProjectionReader(Set<String> fields) {
         Projection projection = new Projection(schemas, fields);
-        return new ValueReader(schemas, projection::schema, () -> projection.schema(schemas.newestId()));
+        return new ValueReader(schemas, projection::fields, projection::schema, false);
+    }
+
+    private List<Schema.Field> allFields(int id) {
+        return schemas.value(id).getFields();
     }
 
     private byte[] encodeValue(Collection<String> names, Object value) {
         int id = schemas.newestWith(names);
-        names.forEach(name -> schemas.field(id, name));
-        return encode(id, value);
+        names.forEach(name -> schemas.target(id, name));
+        return encode(id, value, false);
     }
 
-    private byte[] encode(int schemaId, Object row) {
-        Schema schema = schemas.value(schemaId);
-        Sink out = Sink.forValue(schemaId);
-        Encoder.writeRecord(schema, row, schemas.keyColumns(), out);
+    private byte[] encode(int id, Object row, boolean fromFile) {
+        Sink out = Sink.forValue(id, false);
+        new Encoder(out, fromFile).writeRecord(schemas.value(id), schemas.row(id), row);
         return out.toValue();
     }
 }

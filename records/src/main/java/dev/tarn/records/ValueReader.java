@@ -2,36 +2,32 @@ package dev.tarn.records;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Suppliers;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.avro.io.DatumReader;
-import org.apache.avro.io.DecoderFactory;
 
 /** Reads values that any registered schema wrote, under one schema. Thread-safe. */
 public final class ValueReader {
-    private final Schemas schemas;
-    private final IntFunction<Schema> writerById;
-    private final Supplier<Schema> reader;
-    private final Supplier<DatumReader<GenericRecord>> records;
-    private final Map<Integer, Schema> checkedWriters = new ConcurrentHashMap<>();
+    /** How to read the values of one schema, whose bodies hold the given fields. */
+    private record Plan(List<Schema.Field> body, RecordResolution resolution, boolean isIdentity) {}
 
-    /** The reader's schema comes late, because a dataset may have none. */
-    ValueReader(Schemas schemas, IntFunction<Schema> writerById, Supplier<Schema> reader) {
+    private final Schemas schemas;
+    private final Supplier<Schema> reader;
+    private final PerSchema<Plan> plans;
+
+    /**
+     * @param reader comes late, because a dataset may have no schema
+     * @param isCallers whether the reader's schema is one that nothing has checked against the dataset's
+     */
+    ValueReader(Schemas schemas, IntFunction<List<Schema.Field>> bodies, Supplier<Schema> reader, boolean isCallers) {
         this.schemas = schemas;
-        this.writerById = writerById;
         this.reader = Suppliers.memoize(reader::get);
-        records = Suppliers.memoize(() -> new GenericDatumReader<>(schema(), schema(), new GenericData()));
+        plans = new PerSchema<>(schemas.newestId(), id -> plan(id, bodies.apply(id), isCallers));
     }
 
     /** Of the records that it gives. */
@@ -40,18 +36,12 @@ public final class ValueReader {
     }
 
     public GenericRecord toRecord(byte[] value) {
-        Cursor in = open(value);
-        ByteBuffer bytes = in.buffer();
-        int length = bytes.limit() - in.position();
-        try {
-            return records.get()
-                    .read(
-                            null,
-                            DecoderFactory.get()
-                                    .binaryDecoder(bytes.array(), bytes.arrayOffset() + in.position(), length, null));
-        } catch (IOException e) {
-            throw Cursor.malformed(e.toString());
-        }
+        return Decoder.readRecord(schema(), open(value));
+    }
+
+    /** Avro's binary encoding of the value under {@link #schema}, little-endian. It may share the value's bytes. */
+    public ByteBuffer toAvro(byte[] value) {
+        return open(value).rest();
     }
 
     public void writeJson(byte[] value, JsonGenerator json) throws IOException {
@@ -64,9 +54,7 @@ public final class ValueReader {
 
     /** As UTF-8. */
     public byte[] toJson(byte[] value) {
-        ByteArrayOutputStream out = new ByteArrayOutputStream(2 * value.length);
-        Json.write(json -> writeJson(value, json), out);
-        return out.toByteArray();
+        return Json.write(json -> writeJson(value, json), 2 * value.length);
     }
 
     /** The JSON of each field, in the order of {@link #schema}. */
@@ -79,15 +67,35 @@ public final class ValueReader {
         return fields;
     }
 
-    private Cursor open(byte[] value) {
+    /** A cursor on the value under the reader's schema. */
+    Cursor open(byte[] value) {
         Schema target = schema();
         Cursor in = new Cursor(value);
-        return Transcoder.resolve(checkedWriters.computeIfAbsent(in.readSchemaId(), this::checkedWriter), target, in);
+        int id = in.readSchemaId();
+        Plan plan = plans.get(id);
+        if (plan.isIdentity && !in.isMixed()) {
+            return in;
+        }
+        Sink out = new Sink();
+        if (in.isMixed()) {
+            MixedRows.resolve(
+                    MixedRows.read(schemas, id, plan.body, in), writer -> plans.get(writer).resolution, target, out);
+        } else {
+            plan.resolution.copy(plan.body, in, out);
+        }
+        return new Cursor(out.toBytes());
     }
 
-    private Schema checkedWriter(int id) {
-        Schema writer = writerById.apply(id);
-        SchemaRules.checkReadable(writer, schema(), "the reader's schema", "schema " + id);
-        return writer;
+    private Plan plan(int id, List<Schema.Field> body, boolean isCallers) {
+        RecordResolution resolution = Resolution.ofRecords(schemas.value(id), schema());
+        if (isCallers) {
+            resolution.check("schema " + id, "the reader's schema");
+        }
+        boolean identity = body.size() == schema().getFields().size();
+        for (int i = 0; identity && i < body.size(); i++) {
+            RecordResolution.Link link = resolution.from(body.get(i));
+            identity = link != null && link.to().pos() == i && link.how().isIdentity;
+        }
+        return new Plan(body, resolution, identity);
     }
 }

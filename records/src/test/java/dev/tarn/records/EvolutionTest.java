@@ -59,6 +59,8 @@ class EvolutionTest {
                 .set("at", 5L)
                 .build();
         assertRefused(() -> codec.values().fromRecord(row), "'at'");
+        row.put("at", 5000L);
+        assertThat(text(codec, codec.values().fromRecord(row))).isEqualTo("{'at':'1970-01-01T00:00:00.005Z'}");
     }
 
     @Test
@@ -76,7 +78,7 @@ class EvolutionTest {
         assertThat(schemas.find(Schemas.parse(record("spark", "note 'string'", "n ['null','long']", "id 'int'"))))
                 .hasValue(1);
         assertThat(schemas.find(Schemas.parse(row("n 'int'")))).hasValue(2);
-        assertThat(schemas.find(Schemas.parse(row("n 'double'")))).isEmpty();
+        assertThat(schemas.find(Schemas.parse(row("n 'boolean'")))).isEmpty();
     }
 
     @Test

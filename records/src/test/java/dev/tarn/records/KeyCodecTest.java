@@ -79,9 +79,9 @@ class KeyCodecTest {
                                 "id {'type':'string','logicalType':'uuid'}"))
                 .keys();
         UUID id = new UUID(0xabc, 0xdef);
-        assertThat(keys.fromJava(List.of(Instant.ofEpochSecond(1), id)))
-                .isEqualTo(keys.fromText("1000,00000000-0000-0ABC-0000-000000000DEF"))
-                .isEqualTo(keys.fromJson(json("['1970-01-01T01:00:01+01:00','" + id + "']")));
+        assertThat(keys.fromJava(List.of(Instant.ofEpochSecond(1_700_000_000), id)))
+                .isEqualTo(keys.fromText("1700000000000,00000000-0000-0ABC-0000-000000000DEF"))
+                .isEqualTo(keys.fromJson(json("['2023-11-14T23:13:20+01:00','" + id + "']")));
     }
 
     @Test

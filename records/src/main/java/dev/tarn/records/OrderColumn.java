@@ -1,0 +1,77 @@
+package dev.tarn.records;
+
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column by which writes are ordered: a number or a time. Its values become longs that compare as they do. Null, NaN
+ * and a missing field have no order. What a value gives depends on its own schema alone.
+ */
+public final class OrderColumn {
+    private final Schemas schemas;
+    private final String name;
+
+    OrderColumn(Schemas schemas, String name) {
+        this.schemas = schemas;
+        this.name = name;
+    }
+
+    /** Refuses a schema, given as text, in which the column is missing, or can't be ordered. */
+    public void check(String schema) {
+        Schema.Field field = schemas.withoutKey(Schemas.parse(schema)).getField(name);
+        if (field == null) {
+            throw new Misfit("orders the dataset's writes, so the schema needs it, outside the key").in(name);
+        }
+        Kind kind = Kind.of(Types.nonNull(field.schema()));
+        if (!kind.isTemporal() && (!kind.isNumber() || kind == Kind.DECIMAL)) {
+            throw new Misfit("orders the dataset's writes, so it must be a number or a time, not "
+                            + Types.describe(field.schema()))
+                    .in(name);
+        }
+    }
+
+    /** Of a whole value, as a put or a push wrote it. */
+    public OptionalLong ofValue(ByteBuffer value) {
+        Cursor in = new Cursor(value);
+        Schema record = schemas.value(in.readSchemaId());
+        Schema.Field field = record.getField(name);
+        if (field == null) {
+            return OptionalLong.empty();
+        }
+        in.skipFields(record, field.pos());
+        return read(field.schema(), in);
+    }
+
+    /** Of the column's own bytes in a {@code set}. */
+    public OptionalLong ofField(int schemaId, ByteBuffer bytes) {
+        return read(schemas.field(schemaId, name).schema(), new Cursor(bytes));
+    }
+
+    /** Of a JSON or Java value, such as a delete gives. */
+    public long of(@Nullable Object value) {
+        Schema.Field field = schemas.field(schemas.currentId(), name);
+        Sink out = new Sink();
+        new Encoder(out).writeField(field, null, value);
+        return read(field.schema(), new Cursor(out.toBytes()))
+                .orElseThrow(
+                        () -> new Misfit("orders the dataset's writes, and can't be " + Misfit.show(value)).in(name));
+    }
+
+    private static OptionalLong read(Schema field, Cursor in) {
+        Schema type = field.isUnion() ? in.readChoice(field.getTypes()) : field;
+        return switch (type.getType()) {
+            case INT, LONG -> OptionalLong.of(in.readLong());
+            case FLOAT -> sortable(in.readFloat());
+            case DOUBLE -> sortable(in.readDouble());
+            default -> OptionalLong.empty();
+        };
+    }
+
+    private static OptionalLong sortable(double number) {
+        // Adding 0 makes -0.0 into 0.0. The bits of a negative number grow as it falls.
+        long bits = Double.doubleToLongBits(number + 0.0);
+        return Double.isNaN(number) ? OptionalLong.empty() : OptionalLong.of(bits < 0 ? bits ^ Long.MAX_VALUE : bits);
+    }
+}
