@@ -221,10 +221,37 @@ final class DatasetCommand {
         @Parameters(paramLabel = "NAME", description = "The dataset.")
         String name;
 
+        @Option(names = "--confirm", description = "Even if it has been pushed or written to.")
+        boolean confirmed;
+
         @Override
         void run(Admin admin) {
-            await(admin.deleteDataset(name));
+            Dataset dataset = await(admin.describe(name));
+            List<String> uses = uses(dataset);
+            if (!confirmed && !uses.isEmpty()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        name + " is in use: it " + String.join(", and ", uses)
+                                + ". To delete it and all its data for good, add --confirm");
+            }
+            await(admin.deleteDataset(dataset));
             print(Output.object().put("deleted", name), "Deleted " + name + ".");
+        }
+
+        /** Traffic says too little, since a dataset may be read only at night. */
+        private static List<String> uses(Dataset dataset) {
+            List<String> uses = new ArrayList<>();
+            long version = States.currentVersion(dataset).getNumber();
+            if (version > 0) {
+                uses.add("serves version " + version);
+            }
+            if (dataset.getStreamed()) {
+                uses.add("takes streamed writes");
+            }
+            if (dataset.getPushesList().stream().anyMatch(States::running)) {
+                uses.add("has a push under way");
+            }
+            return uses;
         }
     }
 

@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsServer;
+import dev.tarn.net.ConnectionLimit;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
@@ -81,7 +82,7 @@ final class MonitoringServer implements AutoCloseable {
 
     private static HttpServer bind(NodeConfig node, @Nullable MonitoringTls tls) {
         // The JDK's server takes its limits only from these, and by default has none.
-        System.setProperty("jdk.httpserver.maxConnections", "256");
+        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(ConnectionLimit.withinDescriptors(256, 16)));
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
         System.setProperty("sun.net.httpserver.maxRspTime", "30");
         try {

@@ -29,8 +29,10 @@ final class MonitoringTls extends HttpsConfigurator {
     /** Whether the caller showed the certificate of a node or of any user. */
     boolean knows(HttpExchange exchange) {
         try {
-            return keyring.keys().stillAccept((X509Certificate)
-                    ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0]);
+            return keyring.keys()
+                    .holderOf((X509Certificate)
+                            ((HttpsExchange) exchange).getSSLSession().getPeerCertificates()[0])
+                    .isPresent();
         } catch (SSLPeerUnverifiedException e) {
             return false;
         }

@@ -1,16 +1,22 @@
 package dev.tarn.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.security.Authority;
 import dev.tarn.security.Rights;
 import dev.tarn.security.SecurityFolder;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,17 +40,56 @@ final class SecurityCommand {
     /** Makes what the cluster lacks to be secure, and has its file say so. */
     static SecurityFolder secure(Path clusterFile) throws IOException {
         ClusterConfig cluster = ClusterFile.read(clusterFile);
-        boolean wasPlain = cluster.security() == null;
-        Authority authority = new Authority(wasPlain ? cluster.securedBy(clusterFile.resolveSibling(FOLDER)) : cluster);
         try {
+            if (cluster.security() != null) {
+                Authority authority = authorityOf(clusterFile);
+                authority.init();
+                return authority.folder();
+            }
+            String name = ownFolder(clusterFile, cluster.id());
+            Authority authority = new Authority(cluster.securedBy(clusterFile.resolveSibling(name)));
             authority.init();
+            ClusterFile.addSecurity(clusterFile, name);
+            return authority.folder();
         } catch (GeneralSecurityException e) {
             throw new IOException("Can't make the certificates: " + e.getMessage(), e);
         }
-        if (wasPlain) {
-            ClusterFile.addSecurity(clusterFile, FOLDER);
+    }
+
+    /** The usual folder, unless another cluster's file beside this one has taken it. */
+    private static String ownFolder(Path clusterFile, String clusterId) throws IOException, GeneralSecurityException {
+        SecurityFolder usual = new SecurityFolder(clusterFile.resolveSibling(FOLDER));
+        return !Files.exists(usual.trusted()) || usual.names(clusterId) ? FOLDER : FOLDER + "-" + clusterId;
+    }
+
+    /** A folder that release 0.1.0 made doesn't name its cluster, so the files beside this one are asked. */
+    private static Authority authorityOf(Path clusterFile) throws IOException, GeneralSecurityException {
+        ClusterConfig cluster = ClusterFile.read(clusterFile);
+        Authority authority = new Authority(cluster);
+        if (authority.folder().names(cluster.id())) {
+            return authority;
         }
-        return authority.folder();
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(clusterFile.toAbsolutePath().resolveSibling(""), "*.toml")) {
+            for (Path file : files) {
+                if (sharesFolder(file, cluster)) {
+                    throw new TarnException(
+                            ErrorCode.CONFLICT,
+                            file + " is another cluster with the same authority and users. Take the line \"security\""
+                                    + " out of one of the two files, and run `tarn security init` for it");
+                }
+            }
+        }
+        return authority;
+    }
+
+    private static boolean sharesFolder(Path file, ClusterConfig cluster) {
+        try {
+            ClusterConfig other = ClusterFile.read(file);
+            return !other.id().equals(cluster.id()) && Objects.equals(other.security(), cluster.security());
+        } catch (TarnException notAClusterFile) {
+            return false;
+        }
     }
 
     @Command(name = "init", description = "Make the authority, the user admin, and each certificate that a node lacks.")
@@ -65,7 +110,7 @@ final class SecurityCommand {
 
         @Override
         final void run() throws IOException, GeneralSecurityException {
-            Authority authority = new Authority(cluster());
+            Authority authority = authorityOf(clusterFile());
             String next = apply(authority);
             print(
                     Output.object()
@@ -101,7 +146,7 @@ final class SecurityCommand {
     @Command(name = "users", description = "List the users and their rights.")
     static final class Users extends Subcommand {
         @Override
-        void run() throws IOException {
+        void run() throws IOException, GeneralSecurityException {
             Listing users = new Listing("users", "name", "read", "write", "admin", "credentials");
             new Authority(cluster()).access().users().forEach((name, user) -> {
                 ObjectNode entry = Output.object()
@@ -142,9 +187,15 @@ final class SecurityCommand {
         @Parameters(paramLabel = "NAME", description = "Nodes and users. Default: all.")
         List<String> names = new ArrayList<>();
 
+        @Option(
+                names = "--valid-for",
+                paramLabel = "AGE",
+                description = "How long the certificates last. Default: 730d.")
+        Duration life = Authority.USUAL_LIFE;
+
         @Override
         String apply(Authority authority) throws IOException, GeneralSecurityException {
-            authority.renew(names);
+            authority.renew(names, life);
             return "Copy access.json to every node first, and then the new files to their owners. "
                     + "Then run: tarn security retire";
         }

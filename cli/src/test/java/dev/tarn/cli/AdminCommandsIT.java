@@ -55,7 +55,8 @@ class AdminCommandsIT {
         assertThat(cluster.tarn("dataset", "replicas", "rain")).hasToString("{\"replicas\":3}");
         assertThat(cluster.tarn("dataset", "replicas", "rain", "4")).hasToString("{\"replicas\":4}");
         assertFails("3 to 21 replicas", "dataset", "replicas", "rain", "2");
-        cluster.tarn("dataset", "delete", "rain");
+        assertFails("rain is in use: it takes streamed writes", "dataset", "delete", "rain");
+        cluster.tarn("dataset", "delete", "rain", "--confirm");
         assertThat(cluster.tarn("dataset", "list").findValuesAsText("name")).doesNotContain("rain");
         assertFails("no dataset named rain", "get", "rain", "1");
     }

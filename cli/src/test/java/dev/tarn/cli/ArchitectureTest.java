@@ -55,7 +55,7 @@ class ArchitectureTest {
             client     | protocol net log records
             push       | protocol log records client
             input      | protocol records client push
-            status     | protocol client
+            status     | protocol security client
             gateway    | protocol security net records client status
             local      | protocol security client
             """)

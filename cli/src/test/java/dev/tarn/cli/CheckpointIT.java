@@ -48,7 +48,7 @@ class CheckpointIT {
             return awaitExpected("streams") >= 3;
         });
         assertThat(cluster.run("rollback", "streams").stderr()).contains("checkpoint");
-        cluster.tarn("dataset", "delete", "streams");
+        cluster.tarn("dataset", "delete", "streams", "--confirm");
     }
 
     @Test
@@ -57,7 +57,7 @@ class CheckpointIT {
         writeAtRandom("expires");
         expected.clear();
         await().atMost(PATIENCE).until(() -> awaitExpected("expires") >= 3);
-        cluster.tarn("dataset", "delete", "expires");
+        cluster.tarn("dataset", "delete", "expires", "--confirm");
     }
 
     @Test
@@ -76,7 +76,7 @@ class CheckpointIT {
         expected.put(1, Map.of("x", 5, "y", 7));
         int after = awaitExpected("waits");
         await().atMost(PATIENCE).until(() -> awaitExpected("waits") >= after + 2);
-        cluster.tarn("dataset", "delete", "waits");
+        cluster.tarn("dataset", "delete", "waits", "--confirm");
     }
 
     private void create(String name, String... options) {

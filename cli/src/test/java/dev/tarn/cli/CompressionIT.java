@@ -82,7 +82,7 @@ class CompressionIT {
         assertThat(cluster.tarn("versions", "kept").findValues("bytes"))
                 .isNotEmpty()
                 .allMatch(bytes -> bytes.asLong() < 2 * pushedBytes);
-        cluster.tarn("dataset", "delete", "kept");
+        cluster.tarn("dataset", "delete", "kept", "--confirm");
     }
 
     /** Rows of the same phrases in any order, of which a dictionary makes far more than zstd alone. */

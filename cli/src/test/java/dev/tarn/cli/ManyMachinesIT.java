@@ -43,7 +43,7 @@ class ManyMachinesIT {
                 .isEqualTo(reads(own.get(0)) + reads(own.get(1)))
                 .isBetween(280L, 520L);
         assertThat(merged.at("/windows/0/failed_reads").asLong()).isZero();
-        cluster.tarn("dataset", "delete", "shared-load");
+        cluster.tarn("dataset", "delete", "shared-load", "--confirm");
     }
 
     @Test
@@ -64,7 +64,7 @@ class ManyMachinesIT {
         assertThat(checked.get("promises").findValuesAsText("status"))
                 .hasSize(8)
                 .containsOnly("KEPT");
-        cluster.tarn("dataset", "delete", "shared-history");
+        cluster.tarn("dataset", "delete", "shared-history", "--confirm");
     }
 
     private static List<JsonNode> onBoth(IntFunction<JsonNode> command) {

@@ -89,12 +89,16 @@ public final class Admin {
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
-        return describe(dataset)
-                .thenCompose(found -> submit(Command.newBuilder()
-                        .setDataset(dataset)
-                        .setDatasetId(found.getId())
+        return describe(dataset).thenCompose(this::deleteDataset);
+    }
+
+    /** This very dataset, and not a newer one of its name. */
+    public CompletableFuture<Void> deleteDataset(Dataset dataset) {
+        return submit(Command.newBuilder()
+                        .setDataset(dataset.getSpec().getName())
+                        .setDatasetId(dataset.getId())
                         .setDeleteDataset(NOTHING)
-                        .build()))
+                        .build())
                 .thenAccept(state -> {});
     }
 

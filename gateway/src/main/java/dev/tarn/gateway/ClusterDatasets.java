@@ -10,6 +10,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.security.Caller;
 import dev.tarn.status.OverviewCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,8 +48,8 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     }
 
     @Override
-    public CompletableFuture<byte[]> overview() {
-        return overviews.json();
+    public CompletableFuture<byte[]> overview(Caller viewer) {
+        return overviews.json(viewer);
     }
 
     @Override

@@ -82,7 +82,7 @@ abstract class Connection<R> {
             waiting.clear();
             charge();
         });
-        if (!resources.connections.take(channel, () -> answering ? System.nanoTime() : waitingSinceNanos)) {
+        if (!resources.connections.admit(channel, () -> answering ? System.nanoTime() : waitingSinceNanos)) {
             refuse(overloaded("has its limit of " + resources.limits.connections() + " connections"));
             channel.eventLoop().execute(this::advance);
             channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.SECONDS);

@@ -6,6 +6,7 @@ import dev.tarn.client.Write;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,5 +24,5 @@ interface Datasets {
     long id(String dataset);
 
     /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
-    CompletableFuture<byte[]> overview();
+    CompletableFuture<byte[]> overview(Caller viewer);
 }

@@ -59,15 +59,14 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
                 .addLast(new HttpRequestDecoder(new HttpDecoderConfig().setMaxChunkSize(64 << 10)), new Assembler());
     }
 
-    /** Decides who may call, and returns what they may reach. Every request but those for static files passes through here. */
-    private Datasets admit(HttpRequest head) {
+    /** Decides who calls. Every request but those for static files passes through here. */
+    private Caller admit(HttpRequest head) {
         guard.check(head);
         if (resources.keyring == null) {
-            return datasets;
+            return Caller.ANYONE;
         }
-        Caller caller = Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
+        return Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
                 .identify(resources.keyring);
-        return new PermittedDatasets(datasets, () -> caller);
     }
 
     @Override
@@ -107,12 +106,12 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
             guard.check(head);
             return onlyGet(head, () -> completedFuture(file.reply()));
         }
-        Datasets allowed = admit(head);
+        Caller caller = admit(head);
         if (path.equals(STATUS_PATH)) {
             call = "status";
             return onlyGet(
                     head,
-                    () -> allowed.overview()
+                    () -> datasets.overview(caller)
                             .thenApplyAsync(json -> HttpReply.ok(Unpooled.wrappedBuffer(json)), channel.eventLoop()));
         }
         Matcher match = CALL_PATH.matcher(path);
@@ -125,7 +124,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
             return completedFuture(HttpReply.wrongMethod("POST"));
         }
         call = match.group(2);
-        HttpCalls calls = new HttpCalls(allowed, match.group(1));
+        HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller), match.group(1));
         Executor parser = body.length > LARGE_BODY_BYTES ? resources.largeRequests : Runnable::run;
         return completedFuture(body)
                 .thenComposeAsync(text -> invoke(calls, Json.parse(text)), parser)

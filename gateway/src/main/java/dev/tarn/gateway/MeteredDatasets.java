@@ -6,6 +6,7 @@ import dev.tarn.client.Write;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
+import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,8 +39,8 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
-    public CompletableFuture<byte[]> overview() {
-        return datasets.overview();
+    public CompletableFuture<byte[]> overview(Caller viewer) {
+        return datasets.overview(viewer);
     }
 
     @Override

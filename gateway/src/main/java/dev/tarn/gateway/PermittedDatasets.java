@@ -36,8 +36,8 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
 
     /** Every user may see what exists. */
     @Override
-    public CompletableFuture<byte[]> overview() {
-        return datasets.overview();
+    public CompletableFuture<byte[]> overview(Caller viewer) {
+        return datasets.overview(viewer);
     }
 
     private CompletableFuture<Void> require(Right right, String dataset) {

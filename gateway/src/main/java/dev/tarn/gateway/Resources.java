@@ -1,6 +1,6 @@
 package dev.tarn.gateway;
 
-import dev.tarn.net.Seats;
+import dev.tarn.net.ConnectionLimit;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.security.Keyring;
@@ -28,7 +28,7 @@ final class Resources {
     /** Null on a plain cluster, where nobody logs in. */
     final @Nullable Keyring keyring;
 
-    final Seats connections;
+    final ConnectionLimit connections;
     final AtomicLong bufferedBytes = new AtomicLong();
 
     private final MeterRegistry metrics;
@@ -39,8 +39,8 @@ final class Resources {
         this.largeRequests = largeRequests;
         this.metrics = metrics;
         this.keyring = keyring;
-        connections = new Seats(limits.connections(), limits.idleWhenFull());
-        metrics.gauge("tarn.gateway.connections", connections, Seats::count);
+        connections = new ConnectionLimit(limits.connections(), limits.idleWhenFull());
+        metrics.gauge("tarn.gateway.connections", connections, ConnectionLimit::count);
         metrics.gauge("tarn.gateway.buffered.bytes", bufferedBytes);
     }
 

@@ -16,6 +16,7 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ViewFunction;
+import dev.tarn.security.Caller;
 import dev.tarn.status.Overview;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class MemoryDatasets implements Datasets {
     }
 
     @Override
-    public CompletableFuture<byte[]> overview() {
+    public CompletableFuture<byte[]> overview(Caller viewer) {
         return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
     }
 

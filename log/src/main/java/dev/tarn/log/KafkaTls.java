@@ -69,7 +69,7 @@ public final class KafkaTls implements SslEngineFactory {
 
     private SSLEngine newEngine(String host, int port) {
         Keyring source = Objects.requireNonNull(keyring);
-        SSLEngine engine = source.keys().context().createSSLEngine(host, port);
+        SSLEngine engine = source.keys().newContext().createSSLEngine(host, port);
         engine.setEnabledProtocols(new String[] {Keys.PROTOCOL});
         source.watch(engine, KafkaTls::end);
         return engine;

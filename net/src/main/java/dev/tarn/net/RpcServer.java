@@ -24,8 +24,9 @@ public final class RpcServer implements AutoCloseable {
     /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
     public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
         private Services behind(Tls tls, Channel channel) {
-            Gate gate = new Gate(tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);
-            return new Services(gate, gate, datasetNames);
+            RequestAuthorizer authorizer = new RequestAuthorizer(
+                    tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);
+            return new Services(authorizer, authorizer, datasetNames);
         }
     }
 
@@ -37,16 +38,16 @@ public final class RpcServer implements AutoCloseable {
         this.listener = listener;
     }
 
-    /** For a node that takes calls alone. */
+    /** For a node that takes calls alone. On a log node, Kafka needs most of the file descriptors. */
     public static RpcServer start(ClusterConfig cluster, String listen, int port, CallHandler calls) {
         GetService noGets = (request, exchange) ->
                 exchange.fail(new TarnException(ErrorCode.UNAVAILABLE, "This node is not a server"));
-        return start(cluster, listen, port, new Services(calls, noGets, id -> null), 1, Capacity.forThisHeap());
+        return start(cluster, listen, port, new Services(calls, noGets, id -> null), 1, Capacity.forThisProcess(8));
     }
 
     public static RpcServer start(ClusterConfig cluster, String listen, int port, Services services) {
         int threads = Runtime.getRuntime().availableProcessors();
-        return start(cluster, listen, port, services, threads, Capacity.forThisHeap());
+        return start(cluster, listen, port, services, threads, Capacity.forThisProcess(2));
     }
 
     static RpcServer start(

@@ -37,7 +37,7 @@ final class ServedConnection extends Frames.Reader {
     private final GetService gets;
     private final Buffers.Share share;
     private final int maxRequestBytes;
-    private final boolean seated;
+    private final boolean admitted;
     private final GatheredReplies gathered = new GatheredReplies();
     private volatile long lastUsedNanos = System.nanoTime();
     private long arrivalNanos;
@@ -51,7 +51,7 @@ final class ServedConnection extends Frames.Reader {
         gets = services.gets();
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
-        seated = capacity.seats().take(channel, () -> lastUsedNanos);
+        admitted = capacity.connections().admit(channel, () -> lastUsedNanos);
     }
 
     @Override
@@ -122,7 +122,7 @@ final class ServedConnection extends Frames.Reader {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        if (seated) {
+        if (admitted) {
             setStalled(context, true);
         } else {
             // Without a word, which would cost a TLS handshake. The caller goes on to another node.

@@ -47,7 +47,12 @@ public final class Tls {
     /** Null for a plain cluster. */
     public static @Nullable Tls of(ClusterConfig cluster) {
         SecurityConfig security = cluster.security();
-        return security == null ? null : new Tls(Keyring.of(security));
+        if (security == null) {
+            return null;
+        }
+        Keyring keyring = Keyring.of(security);
+        keyring.requireCluster(cluster.id());
+        return new Tls(keyring);
     }
 
     public Keyring keyring() {

@@ -35,7 +35,7 @@ class CapacityTest {
     private final Closer open = Closer.create();
     private final NettyTransport transport = new NettyTransport(CLUSTER, 1);
     private final AtomicInteger handled = new AtomicInteger();
-    private Seats seats;
+    private ConnectionLimit limit;
     private int port;
 
     @AfterEach
@@ -51,7 +51,7 @@ class CapacityTest {
             stall(out ->
                     out.writeInt(900_000).writeByte(Frames.CALL).writeInt(1).writeZero(400_000));
         }
-        await().until(() -> seats.count() <= 2);
+        await().until(() -> limit.count() <= 2);
         assertThat(ask(5)).isEqualTo(5);
     }
 
@@ -61,7 +61,7 @@ class CapacityTest {
         for (int i = 0; i < 4; i++) {
             stall(out -> Frames.writeCall(out, 1, callFor(40 << 20)));
         }
-        await().until(() -> handled.get() == 4 && seats.count() == 1);
+        await().until(() -> handled.get() == 4 && limit.count() == 1);
         assertThat(ask(20 << 20)).isEqualTo(20 << 20);
     }
 
@@ -73,7 +73,7 @@ class CapacityTest {
                 Frames.writeCall(out, id, callFor(NEVER_ANSWERED));
             }
         });
-        await().until(() -> handled.get() > 0 && seats.count() == 0);
+        await().until(() -> handled.get() > 0 && limit.count() == 0);
     }
 
     @Test
@@ -85,27 +85,38 @@ class CapacityTest {
     }
 
     @Test
-    void anIdleConnectionGivesItsSeatToANewOne() throws IOException {
+    void anIdleConnectionGivesItsPlaceToANewOne() throws IOException {
         listen(1, Duration.ZERO);
         Socket idle = stall(out -> {});
-        await().until(() -> seats.count() == 1);
+        await().until(() -> limit.count() == 1);
         assertThat(ask(5)).isEqualTo(5);
         assertThat(idle.getInputStream().read()).isEqualTo(-1);
     }
 
     @Test
-    void aBusyConnectionKeepsItsSeat() throws IOException {
+    void aBusyConnectionKeepsItsPlace() throws IOException {
         listen(1, Duration.ofHours(1));
         stall(out -> {});
-        await().until(() -> seats.count() == 1);
+        await().until(() -> limit.count() == 1);
         assertThatThrownBy(() -> ask(5)).hasMessageContaining("Can't reach");
     }
 
+    @Test
+    void aMachineThatKeepsEveryConnectionBusyGivesWayToAnother() throws IOException {
+        listen(3, Duration.ofHours(1));
+        for (int i = 0; i < 3; i++) {
+            open.register(new Socket("127.0.0.1", port, InetAddress.getByName("127.0.0.2"), 0));
+        }
+        await().until(() -> limit.count() == 3);
+        assertThat(ask(5)).isEqualTo(5);
+        assertThat(limit.count()).isEqualTo(3);
+    }
+
     private void listen(int connections, Duration minIdle) {
-        seats = new Seats(connections, minIdle);
+        limit = new ConnectionLimit(connections, minIdle);
         RpcServer.Services services = new RpcServer.Services(this::answer, (request, exchange) -> {}, id -> null);
         RpcServer server =
-                RpcServer.start(CLUSTER, "127.0.0.1", 0, services, 1, new Capacity(seats, new Buffers(BUFFER_BYTES)));
+                RpcServer.start(CLUSTER, "127.0.0.1", 0, services, 1, new Capacity(limit, new Buffers(BUFFER_BYTES)));
         open.register(server::close);
         port = server.port();
     }

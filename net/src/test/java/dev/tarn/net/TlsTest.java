@@ -74,7 +74,7 @@ class TlsTest {
                 NettyTransport leaked = new NettyTransport(cluster.asUser("leaked"), 1)) {
             call(alice, server);
             call(leaked, server);
-            authority.renew(List.of("alice"));
+            authority.renew(List.of("alice"), Authority.USUAL_LIFE);
             authority.retire();
             await().untilAsserted(
                             () -> assertThatThrownBy(() -> call(leaked, server)).hasMessageContaining("withdrawn"));

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,36 +27,43 @@ import java.util.Map;
  * <p>It needs Bouncy Castle on the class path. One process at a time may use a folder.
  */
 public final class Authority {
+    public static final Duration USUAL_LIFE = Duration.ofDays(730);
+
     private static final int ID_BYTES = 8;
     private static final int PASSWORD_BYTES = 32;
 
     private final ClusterConfig cluster;
     private final SecurityFolder folder;
 
-    public Authority(ClusterConfig cluster) {
+    /** Throws if the cluster's file names another cluster's folder. */
+    public Authority(ClusterConfig cluster) throws IOException, GeneralSecurityException {
         SecurityConfig security = cluster.security();
         if (security == null) {
             throw new TarnException(ErrorCode.INVALID, "The cluster is not secure. Start with: tarn security init");
         }
         this.cluster = cluster;
         folder = new SecurityFolder(Path.of(security.dir()));
+        AuthorityName.requireCluster(folder.authorities(), cluster.id(), folder.dir());
     }
 
     public SecurityFolder folder() {
         return folder;
     }
 
-    /** Makes what is missing: the authority, the first user, and each node's certificate. */
+    /** Makes what is missing: the authority, the first user, and for each node a certificate with its names. */
     public void init() throws IOException, GeneralSecurityException {
         if (!Files.exists(folder.trusted())) {
             addAuthority("");
         }
         if (!Files.exists(folder.access())) {
-            issueToUser(Access.NO_USERS, SecurityConfig.FIRST_USER, new User(Rights.ALL, List.of()));
+            issueToUser(Access.NO_USERS, SecurityConfig.FIRST_USER, new User(Rights.ALL, List.of()), USUAL_LIFE);
         }
         for (NodeConfig node : cluster.nodes()) {
-            if (!Files.exists(folder.identity(node.name(), true))) {
-                issueToNode(node);
+            Path file = folder.identity(node.name(), true);
+            if (!Files.exists(file)
+                    || !Certificates.covers(
+                            Pem.certificates(Files.readString(file)).get(0), hosts(node))) {
+                issueToNode(node, USUAL_LIFE);
             }
         }
     }
@@ -69,7 +77,7 @@ public final class Authority {
         Access access = access();
         User known = access.users().get(name);
         if (known == null) {
-            issueToUser(access, name, new User(rights, List.of()));
+            issueToUser(access, name, new User(rights, List.of()), USUAL_LIFE);
         } else {
             save(access, name, new User(rights, known.credentials()));
         }
@@ -86,7 +94,7 @@ public final class Authority {
     }
 
     /** Gives new credentials to the nodes and users with these names, or with no names to all. */
-    public void renew(List<String> names) throws IOException, GeneralSecurityException {
+    public void renew(List<String> names, Duration life) throws IOException, GeneralSecurityException {
         Map<String, User> users = access().users();
         for (String name : names) {
             if (!users.containsKey(name)
@@ -96,12 +104,12 @@ public final class Authority {
         }
         for (NodeConfig node : cluster.nodes()) {
             if (names.isEmpty() || names.contains(node.name())) {
-                issueToNode(node);
+                issueToNode(node, life);
             }
         }
         for (Map.Entry<String, User> user : users.entrySet()) {
             if (names.isEmpty() || names.contains(user.getKey())) {
-                issueToUser(access(), user.getKey(), user.getValue());
+                issueToUser(access(), user.getKey(), user.getValue(), life);
             }
         }
     }
@@ -132,7 +140,7 @@ public final class Authority {
     }
 
     private void addAuthority(String trusted) throws IOException, GeneralSecurityException {
-        Identity authority = Certificates.authority();
+        Identity authority = Certificates.authority(cluster.id());
         SecurityFolder.write(
                 folder.trusted(),
                 trusted + Pem.encode(Pem.CERTIFICATE, authority.certificate().getEncoded()));
@@ -148,18 +156,27 @@ public final class Authority {
         return Identity.parse(SecurityFolder.readSecret(folder.authority()));
     }
 
-    private void issueToNode(NodeConfig node) throws IOException, GeneralSecurityException {
+    private void issueToNode(NodeConfig node, Duration life) throws IOException, GeneralSecurityException {
         Subject subject = new Subject(node.name(), true, Certificates.randomHex(ID_BYTES));
-        List<String> hosts = node.host().equals("127.0.0.1") ? List.of(node.host(), "localhost") : List.of(node.host());
         SecurityFolder.write(
                 folder.identity(node.name(), true),
-                Certificates.issue(signer(), subject, hosts).toPem());
+                Certificates.issue(signer(), subject, hosts(node), life).toPem());
     }
 
-    private void issueToUser(Access access, String name, User user) throws IOException, GeneralSecurityException {
+    private static List<String> hosts(NodeConfig node) {
+        List<String> hosts = new ArrayList<>(List.of(node.host()));
+        if (node.host().equals("127.0.0.1")) {
+            hosts.add("localhost");
+        }
+        hosts.addAll(node.aliases());
+        return hosts;
+    }
+
+    private void issueToUser(Access access, String name, User user, Duration life)
+            throws IOException, GeneralSecurityException {
         Path file = folder.identity(name, false);
         Subject subject = new Subject(name, false, Certificates.randomHex(ID_BYTES));
-        Identity identity = Certificates.issue(signer(), subject, List.of());
+        Identity identity = Certificates.issue(signer(), subject, List.of(), life);
         String password = Certificates.randomHex(PASSWORD_BYTES);
         List<Credential> credentials = new ArrayList<>(user.credentials());
         credentials.add(new Credential(subject.credential(), Access.hash(password)));

@@ -5,6 +5,9 @@ import dev.tarn.protocol.TarnException;
 
 /** A node or a user that has proved who it is. A node may do anything. */
 public record Caller(String name, boolean isNode, Rights rights) {
+    /** On a plain cluster. */
+    public static final Caller ANYONE = new Caller("anyone", false, Rights.ALL);
+
     public boolean may(Right right, String dataset) {
         return rights.allow(right, dataset);
     }

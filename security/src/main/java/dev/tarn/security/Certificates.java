@@ -21,12 +21,14 @@ import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -35,7 +37,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Makes P-256 keys and their certificates. */
 final class Certificates {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
-    private static final Duration LIFE = Duration.ofDays(730);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -47,9 +48,9 @@ final class Certificates {
         return HexFormat.of().formatHex(bytes);
     }
 
-    static Identity authority() throws GeneralSecurityException, IOException {
+    static Identity authority(String clusterId) throws GeneralSecurityException, IOException {
         KeyPair pair = newKeys();
-        X500Principal name = new X500Principal("CN=Tarn authority " + randomHex(8));
+        X500Principal name = AuthorityName.of(clusterId, randomHex(8));
         X509v3CertificateBuilder draft = draft(name, name, pair, AUTHORITY_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
@@ -57,11 +58,11 @@ final class Certificates {
     }
 
     /** With no hosts it is good for calling only, so that a user can't pose as a node. */
-    static Identity issue(Identity authority, Subject subject, List<String> hosts)
+    static Identity issue(Identity authority, Subject subject, List<String> hosts, Duration life)
             throws GeneralSecurityException, IOException {
         KeyPair pair = newKeys();
         X509Certificate issuer = authority.certificate();
-        X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, LIFE)
+        X509v3CertificateBuilder draft = draft(issuer.getSubjectX500Principal(), subject.toPrincipal(), pair, life)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(
@@ -77,6 +78,14 @@ final class Certificates {
         draft.addExtension(
                 Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new)));
         return new Identity(pair.getPrivate(), sign(draft, authority.key()));
+    }
+
+    /** Whether the certificate is good for each of these hosts. */
+    static boolean covers(X509Certificate certificate, List<String> hosts) throws GeneralSecurityException {
+        Extensions extensions = new JcaX509CertificateHolder(certificate).getExtensions();
+        GeneralNames names = GeneralNames.fromExtensions(extensions, Extension.subjectAlternativeName);
+        return names != null
+                && hosts.stream().map(Certificates::hostName).allMatch(List.of(names.getNames())::contains);
     }
 
     private static GeneralName hostName(String host) {

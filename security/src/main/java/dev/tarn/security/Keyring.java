@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The keys of one node or user, read again every second so that they can be replaced while the process runs. It also
- * ends the connections of peers whose certificates no longer count. Thread-safe.
+ * ends the connections of peers whose certificates have expired or been withdrawn. Thread-safe.
  */
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
@@ -38,7 +39,8 @@ public final class Keyring {
 
     private final SecurityConfig config;
     private final SecurityFolder folder;
-    private final Map<SSLEngine, Watch> watched = new MapMaker().weakKeys().makeMap();
+    private final Map<SSLEngine, Consumer<SSLEngine>> watched =
+            new MapMaker().weakKeys().makeMap();
     private volatile Keys keys;
     private String loadedText = "";
     private String lastProblem = "";
@@ -62,9 +64,14 @@ public final class Keyring {
         return keys;
     }
 
+    /** Throws if the files were made for another cluster. */
+    public void requireCluster(String clusterId) {
+        AuthorityName.requireCluster(keys.authorities(), clusterId, config.dir());
+    }
+
     /** Calls {@code close} once the peer no longer counts. If that refers to the engine, call {@link #forget} too. */
     public void watch(SSLEngine engine, Consumer<SSLEngine> close) {
-        watched.put(engine, new Watch(close));
+        watched.put(engine, close);
     }
 
     public void forget(SSLEngine engine) {
@@ -72,11 +79,9 @@ public final class Keyring {
     }
 
     private void reload() {
+        Keys latest = keys;
         try {
-            Keys latest = load(keys);
-            // First, so that a peer with a newer certificate at hand reconnects rather than being refused.
-            watched.forEach((engine, watch) -> watch.check(engine, latest));
-            keys = latest;
+            latest = load(keys);
             lastProblem = "";
         } catch (RuntimeException e) {
             if (!e.toString().equals(lastProblem)) {
@@ -84,6 +89,37 @@ public final class Keyring {
             }
             lastProblem = e.toString();
         }
+        // First, so that a peer with a newer certificate at hand reconnects rather than being refused.
+        for (SSLEngine engine : watched.keySet()) {
+            closeUnlessAccepted(engine, latest);
+        }
+        keys = latest;
+    }
+
+    private void closeUnlessAccepted(SSLEngine engine, Keys latest) {
+        try {
+            if (latest.holderOf((X509Certificate) engine.getSession().getPeerCertificates()[0])
+                    .isEmpty()) {
+                Optional.ofNullable(watched.remove(engine)).ifPresent(close -> close.accept(engine));
+            }
+        } catch (SSLPeerUnverifiedException stillShakingHands) {
+            // The handshake checks for itself.
+        } catch (RuntimeException e) {
+            LOG.warn("Can't check a connection's certificate", e);
+        }
+    }
+
+    private void check(Keys loaded) {
+        X509Certificate own = loaded.own().certificate();
+        if (Keys.hasExpired(own)) {
+            throw new TarnException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The certificate of " + config.name() + " expired at "
+                            + own.getNotAfter().toInstant() + ". Make another with: tarn security renew "
+                            + config.name());
+        }
+        AuthorityName.clusterOf(own)
+                .ifPresent(cluster -> AuthorityName.requireCluster(loaded.authorities(), cluster, config.dir()));
     }
 
     private Keys load(@Nullable Keys earlier) {
@@ -97,6 +133,7 @@ public final class Keyring {
             }
             Access access = config.isNode() ? Access.parse(users) : Access.NO_USERS;
             Keys loaded = new Keys(Identity.parse(own), Pem.certificates(trusted), access);
+            check(loaded);
             loadedText = text;
             return loaded;
         } catch (NoSuchFileException e) {
@@ -109,30 +146,6 @@ public final class Keyring {
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new TarnException(
                     ErrorCode.INVALID, "Can't use the files of " + config.name() + " in " + config.dir() + ": " + e, e);
-        }
-    }
-
-    private final class Watch {
-        private final Consumer<SSLEngine> close;
-        private @Nullable Keys checkedWith;
-
-        Watch(Consumer<SSLEngine> close) {
-            this.close = close;
-        }
-
-        void check(SSLEngine engine, Keys latest) {
-            if (latest.equals(checkedWith)) {
-                return;
-            }
-            try {
-                if (!latest.stillAccept((X509Certificate) engine.getSession().getPeerCertificates()[0])) {
-                    forget(engine);
-                    close.accept(engine);
-                }
-                checkedWith = latest;
-            } catch (SSLPeerUnverifiedException stillShakingHands) {
-                checkedWith = null;
-            }
         }
     }
 }

@@ -5,7 +5,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -17,6 +19,8 @@ public final class Keys {
     private final Identity own;
     private final List<X509Certificate> authorities;
     private final Access access;
+    private final KeyManagerFactory keyManagers;
+    private final TrustManagerFactory trustManagers;
     private final SSLContext context;
 
     Keys(Identity own, List<X509Certificate> authorities, Access access) throws GeneralSecurityException, IOException {
@@ -25,16 +29,15 @@ public final class Keys {
         this.access = access;
         KeyStore keys = emptyStore();
         keys.setKeyEntry("own", own.key(), new char[0], new Certificate[] {own.certificate()});
-        KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keyManagers.init(keys, new char[0]);
         KeyStore trusted = emptyStore();
         for (X509Certificate authority : authorities) {
             trusted.setCertificateEntry(authority.getSerialNumber().toString(), authority);
         }
-        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+        trustManagers = TrustManagerFactory.getInstance("PKIX");
         trustManagers.init(trusted);
-        context = SSLContext.getInstance(PROTOCOL);
-        context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+        context = newContext();
     }
 
     /** It never leaves memory, and PKCS12 would spend its time on key stretching. */
@@ -62,11 +65,28 @@ public final class Keys {
         return context;
     }
 
-    /** Whether a certificate that TLS verified earlier still counts. No two authorities share a name. */
-    public boolean stillAccept(X509Certificate peer) {
-        return authorities.stream()
-                        .anyMatch(
-                                authority -> authority.getSubjectX500Principal().equals(peer.getIssuerX500Principal()))
-                && access.withSubject(peer.getSubjectX500Principal().getName()).isPresent();
+    /** One that resumes no earlier session, so that its handshake checks the peer's certificate. */
+    public SSLContext newContext() {
+        try {
+            SSLContext fresh = SSLContext.getInstance(PROTOCOL);
+            fresh.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+            return fresh;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The holder of a certificate that TLS verified earlier, if it still counts. No two authorities share a name. */
+    public Optional<Caller> holderOf(X509Certificate peer) {
+        boolean trusted = authorities.stream()
+                .anyMatch(authority -> authority.getSubjectX500Principal().equals(peer.getIssuerX500Principal())
+                        && !hasExpired(authority));
+        return trusted && !hasExpired(peer)
+                ? access.withSubject(peer.getSubjectX500Principal().getName())
+                : Optional.empty();
+    }
+
+    static boolean hasExpired(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant().isBefore(Instant.now());
     }
 }

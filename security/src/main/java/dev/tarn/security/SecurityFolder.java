@@ -12,6 +12,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The files of a secure cluster. Each machine needs only some of them. */
@@ -23,6 +27,16 @@ public record SecurityFolder(Path dir) {
     /** The certificates of the authorities that are trusted. */
     public Path trusted() {
         return dir.resolve("ca.pem");
+    }
+
+    /** Whether its authorities were made for this cluster. Those of release 0.1.0 don't say. */
+    public boolean names(String clusterId) throws IOException, GeneralSecurityException {
+        return authorities().stream()
+                .anyMatch(authority -> AuthorityName.clusterOf(authority).equals(Optional.of(clusterId)));
+    }
+
+    List<X509Certificate> authorities() throws IOException, GeneralSecurityException {
+        return Files.exists(trusted()) ? Pem.certificates(Files.readString(trusted())) : List.of();
     }
 
     /** The key that signs certificates. */

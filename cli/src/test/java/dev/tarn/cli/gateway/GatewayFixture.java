@@ -60,7 +60,7 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     void delete(String name) {
-        cluster.tarn("dataset", "delete", name);
+        cluster.tarn("dataset", "delete", name, "--confirm");
         created.remove(name);
     }
 

@@ -11,14 +11,16 @@ import dev.tarn.security.CallRules;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Keyring;
 import dev.tarn.security.Keys;
+import dev.tarn.security.Redaction;
 import io.netty.buffer.ByteBuf;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on those requests of one TLS connection that its caller has the right to make, and throws for the others. */
-final class Gate implements CallHandler, GetService {
+final class RequestAuthorizer implements CallHandler, GetService {
     private final Keyring keyring;
     private final SSLEngine engine;
     private final CallRules rules;
@@ -27,7 +29,7 @@ final class Gate implements CallHandler, GetService {
     private @Nullable Keys identifiedWith;
     private @Nullable Caller caller;
 
-    Gate(Keyring keyring, SSLEngine engine, CallRules rules, CallHandler calls, GetService gets) {
+    RequestAuthorizer(Keyring keyring, SSLEngine engine, CallRules rules, CallHandler calls, GetService gets) {
         this.keyring = keyring;
         this.engine = engine;
         this.rules = rules;
@@ -37,8 +39,11 @@ final class Gate implements CallHandler, GetService {
 
     @Override
     public CompletableFuture<Reply> handle(Call call) {
-        rules.check(caller(), call);
-        return calls.handle(call);
+        Caller asking = caller();
+        rules.check(asking, call);
+        Redaction redaction = new Redaction(asking, rules.datasetNames());
+        CompletableFuture<Reply> reply = calls.handle(call);
+        return redaction.hidesNothing() ? reply : reply.thenCompose(whole -> RedactedReplies.of(whole, redaction));
     }
 
     @Override
@@ -55,15 +60,16 @@ final class Gate implements CallHandler, GetService {
     private Caller caller() {
         Keys keys = keyring.keys();
         if (caller == null || !keys.equals(identifiedWith)) {
-            caller = keys.access().withSubject(subject()).orElseThrow(this::refusal);
+            // A resumed TLS session skips the handshake's check of the dates.
+            caller = keys.holderOf(certificate()).orElseThrow(this::refusal);
             identifiedWith = keys;
         }
         return caller;
     }
 
-    private String subject() {
+    private X509Certificate certificate() {
         try {
-            return engine.getSession().getPeerPrincipal().getName();
+            return (X509Certificate) engine.getSession().getPeerCertificates()[0];
         } catch (SSLPeerUnverifiedException e) {
             throw new TarnException(ErrorCode.UNAUTHENTICATED, "The caller showed no certificate", e);
         }
@@ -73,6 +79,7 @@ final class Gate implements CallHandler, GetService {
         // One that was accepted before is about to be closed, and may come back with a newer certificate.
         return new TarnException(
                 caller == null ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
-                "The certificate " + subject() + " has been withdrawn, or this node's access.json is older than it");
+                "The certificate " + certificate().getSubjectX500Principal().getName()
+                        + " has expired or been withdrawn, or this node's access.json is older than it");
     }
 }
