@@ -52,6 +52,7 @@ abstract class NodeCommand extends Subcommand {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
         ClusterConfig cluster = cluster().asNode(node.name());
+        CheckInCall.require(cluster, node);
         try (MonitoringServer monitoring = new MonitoringServer(node, cluster.security())) {
             RunningNode started = starter.start(cluster, node, monitoring.registry());
             monitoring.setReadiness(started::ready);

@@ -13,7 +13,6 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +60,7 @@ class ExistingKafkaIT {
     }
 
     @Test
-    void holdsTheLogUntilASettingIsWeakened() throws Exception {
+    void holdsTheLogAndAWeakenedSettingIsPutBack() throws Exception {
         try (TestCluster tarn = TestCluster.create(1, all -> onKafka(all, RACKS));
                 Admin admin = new KafkaClients(kafka.config()).admin()) {
             tarn.local().up();
@@ -85,16 +84,22 @@ class ExistingKafkaIT {
                     .extracting(Node::rack)
                     .containsExactlyInAnyOrderElementsOf(RACKS.keySet());
 
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, control);
             AlterConfigOp weaken =
                     new AlterConfigOp(new ConfigEntry("flush.messages", "1000"), AlterConfigOp.OpType.SET);
-            admin.incrementalAlterConfigs(
-                            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, control), List.of(weaken)))
-                    .all()
-                    .get();
-            tarn.local().down();
-            CommandResult refused = tarn.run("controller", "east-controller-1");
-            assertThat(refused.exitCode()).isEqualTo(1);
-            assertThat(refused.toString()).contains("Set flush.messages to 1 on Kafka's topic " + control);
+            admin.incrementalAlterConfigs(Map.of(topic, List.of(weaken))).all().get();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> Files.readString(
+                                    tarn.local().node("east-controller-1").logFile())
+                            .contains(control + " has flush.messages=1000 in place of 1"));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> admin.describeConfigs(List.of(topic))
+                            .all()
+                            .get()
+                            .get(topic)
+                            .get("flush.messages")
+                            .value()
+                            .equals("1"));
         }
     }
 

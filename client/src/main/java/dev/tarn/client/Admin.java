@@ -24,7 +24,6 @@ import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +37,11 @@ public final class Admin {
     private final ControlView control;
     private final Commands commands;
     private final Transport transport;
-    private final RandomGenerator random;
 
-    Admin(ControlView control, Commands commands, Transport transport, RandomGenerator random) {
+    Admin(ControlView control, Commands commands, Transport transport) {
         this.control = control;
         this.commands = commands;
         this.transport = transport;
-        this.random = random;
     }
 
     /** The control state as this client last saw it. */
@@ -64,14 +61,13 @@ public final class Admin {
 
     /** Sends any command, and completes with a state that includes it. */
     public CompletableFuture<ClusterState> submit(Command command) {
-        return commands.submit(command, Commands.TIMEOUT_MS);
+        return control.sync(TarnClient.CONNECT_TIMEOUT_MS)
+                .thenCompose(seen -> commands.submit(command, Commands.TIMEOUT_MS));
     }
 
     /** A random id that is never 0, for a dataset, a push or an attempt. */
     public long newId() {
-        synchronized (random) {
-            return random.nextLong(1, Long.MAX_VALUE);
-        }
+        return commands.newId();
     }
 
     /** Completes once the healthy regions serve the new dataset. The schema is Avro's JSON for the whole row. */

@@ -6,13 +6,19 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
-/** Sends a command to one controller after another until one decides it. Sending a command twice is harmless. */
+/**
+ * Sends a command to one controller after another until one decides it. It carries an id and the state that this client
+ * sees, so a copy that a controller passes on late changes nothing.
+ */
 final class Commands {
     static final long TIMEOUT_MS = 30_000;
     /** Short at first, so that a paused controller costs little. It doubles each time all have been tried. */
@@ -24,17 +30,32 @@ final class Commands {
     private final Loop loop;
     private final Transport transport;
     private final Lifetime lifetime;
+    private final RandomGenerator random;
 
-    Commands(ControlView control, Loop loop, Transport transport, Lifetime lifetime) {
+    Commands(ControlView control, Loop loop, Transport transport, Lifetime lifetime, RandomGenerator random) {
+        this.random = random;
         this.control = control;
         this.loop = loop;
         this.transport = transport;
         this.lifetime = lifetime;
     }
 
+    /** Random, and never 0. */
+    long newId() {
+        synchronized (random) {
+            return random.nextLong(1, Long.MAX_VALUE);
+        }
+    }
+
     /** Completes with a state that includes the command. */
     CompletableFuture<ClusterState> submit(Command command, long timeoutMs) {
-        Call call = Call.newBuilder().setCommand(command).build();
+        Optional<TarnException> lost = control.logLost();
+        if (lost.isPresent()) {
+            return CompletableFuture.failedFuture(lost.get());
+        }
+        Call call = Call.newBuilder()
+                .setCommand(command.toBuilder().setId(newId()).setSeen(Lineage.position(control.state())))
+                .build();
         CompletableFuture<Long> offset = lifetime.bound(new CompletableFuture<>());
         new Submission(call, control.controllers(), loop.nowMs() + timeoutMs, offset).send();
         return offset.thenCompose(next -> control.await(state -> state.getNextOffset() >= next, TIMEOUT_MS)

@@ -10,6 +10,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -54,6 +56,12 @@ final class ControlView {
 
     ClusterState state() {
         return follower.state();
+    }
+
+    /** What refuses every write and command, if the log that the state came from is gone. */
+    Optional<TarnException> logLost() {
+        return follower.logLost()
+                .map(reason -> new TarnException(ErrorCode.UNAVAILABLE, "The cluster takes no writes. " + reason));
     }
 
     boolean ready() {
@@ -119,7 +127,9 @@ final class ControlView {
      */
     private CompletableFuture<Long> latestOffset() {
         Call call = Call.newBuilder()
-                .setSyncState(SyncState.newBuilder().setNextOffset(state().getNextOffset()))
+                .setSyncState(SyncState.newBuilder()
+                        .setNextOffset(state().getNextOffset())
+                        .setPosition(Lineage.position(state())))
                 .build();
         CompletableFuture<Long> first = new CompletableFuture<>();
         var unused = CompletableFuture.allOf(sources().stream()

@@ -54,11 +54,11 @@ public final class TarnClient implements AutoCloseable {
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         peers = new Peers(region, loop, transport);
         Router router = new Router(region, peers, control.follower);
-        Commands commands = new Commands(control, loop, transport, lifetime);
+        Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, transport, control, router, lifetime, random.nextInt());
         writer = new Writer(
                 loop, log, control, commands, new Handover(loop, transport, log, router, lifetime), lifetime);
-        admin = new Admin(control, commands, transport, random);
+        admin = new Admin(control, commands, transport);
         control.follower.addListener(state -> router.update());
         control.follower.start();
         loop.execute(this::probeSuspects);

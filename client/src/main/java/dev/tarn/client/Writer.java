@@ -18,6 +18,7 @@ import dev.tarn.records.Schemas;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -77,6 +78,10 @@ final class Writer {
 
     private CompletableFuture<EncodedWrites> prepare(
             Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
+        Optional<TarnException> lost = control.logLost();
+        if (lost.isPresent()) {
+            return CompletableFuture.failedFuture(lost.get());
+        }
         Dataset known = known(request.name());
         if (early != null && known != null && known.getId() == early.dataset.getId() && known.getStreamed()) {
             return completedFuture(early);
@@ -147,7 +152,7 @@ final class Writer {
     }
 
     private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, IntConsumer ended) {
-        Topic topic = Topic.stream(writes.dataset.getId());
+        Topic topic = Topic.stream(writes.dataset);
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];

@@ -7,6 +7,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 
 /** Carries out users' commands: does what needs the log or a clock, and leaves the verdict to the fold. */
 final class Commands {
+    private static final int COMMANDS_AT_ONCE = 256;
     private static final int FEWEST_DEFAULT_PARTITIONS = 12;
     private static final int DEFAULT_REPLICAS_PER_SERVER = 9;
 
@@ -30,6 +32,7 @@ final class Commands {
     private final Cuts cuts;
     private final ControlLog log;
     private final LogAdmin admin;
+    private int running;
 
     Commands(ClusterConfig cluster, Loop loop, Cuts cuts, ControlLog log, LogAdmin admin) {
         this.cluster = cluster;
@@ -41,6 +44,16 @@ final class Commands {
 
     /** Completes with an offset from which on the state holds the command's effect. Call it on the loop. */
     CompletableFuture<Long> execute(Command command) {
+        if (running >= COMMANDS_AT_ONCE) {
+            throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other commands");
+        }
+        Bounds.check(log.state(), command);
+        CompletableFuture<Long> done = start(command.toBuilder().clearTopicId().build());
+        running++;
+        return done.whenCompleteAsync((_, _) -> running--, loop);
+    }
+
+    private CompletableFuture<Long> start(Command command) {
         return switch (command.getActionCase()) {
             case CREATE_DATASET -> prepared(() -> create(command));
             case BEGIN_PUSH -> prepared(() -> beginPush(command));
@@ -93,7 +106,7 @@ final class Commands {
                     .checkNext(create.getSchema());
         }
         return admin.create(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())
-                .thenApply(_ -> command);
+                .thenApply(topicId -> command.toBuilder().setTopicId(topicId).build());
     }
 
     private int defaultPartitions(int replicas) {
@@ -138,6 +151,12 @@ final class Commands {
 
     private CompletableFuture<Command> beginPush(Command asked) {
         Dataset dataset = dataset(asked);
+        if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Dataset " + asked.getDataset() + " takes no pushes. "
+                            + dataset.getLogFault().getMessage());
+        }
         BeginPush begin = asked.getBeginPush();
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
@@ -152,7 +171,9 @@ final class Commands {
                             rehearse(command);
                             Topic batch = Topic.batch(dataset.getId(), begin.getPushId());
                             return admin.create(batch, dataset.getSpec().getPartitions(), begin.getRegion())
-                                    .thenApply(_ -> command);
+                                    .thenApply(topicId -> command.toBuilder()
+                                            .setTopicId(topicId)
+                                            .build());
                         },
                         loop);
     }

@@ -8,49 +8,70 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFeed;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the control log into a {@link StateFeed}, and appends to it. Everything here runs on the loop. */
+/**
+ * Follows the control log into a {@link StateFeed}, and appends to it. It is opening, loading, following or stopped.
+ * It doesn't get as far as following while the log is lost or is another one, and stops if it comes to that later.
+ * Everything here runs on the loop.
+ */
 final class ControlLog {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
-    private static final ControlRecord NO_CHANGE =
-            ControlRecord.newBuilder().setFormat(ControlFold.FORMAT).build();
+    private static final ControlRecord NO_CHANGE = ControlFold.NO_CHANGE;
     private static final long RETRY_MS = 500;
     private static final long FOLD_TIMEOUT_MS = 15_000;
+    /** With no record for this long, it asks whether the topic is still there. */
+    private static final long SILENT_MS = 2_000;
+
+    /** A log that another controller is founding looks lost for a moment. */
+    private static final int LOST_AFTER_OPENS = 3;
+
     private static final int REJECTIONS_KEPT = 1024;
     private static final int RECORDS_PER_SNAPSHOT = 4096;
 
     private final Loop loop;
     private final Log log;
     private final LogAdmin admin;
+    private final Founding founding;
     private final StateFeed feed;
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
 
     /** Records read from a trimmed log, until the snapshot that they follow turns up. */
     private final TreeMap<Long, ControlRecord> beforeSnapshot = new TreeMap<>();
 
     private Log.@Nullable Cursor cursor;
+    private Topic topic = Topic.CONTROL;
     private long endAtOpen = Long.MAX_VALUE;
     private long outcomesKnownFrom;
     private long latestSnapshot;
+    private int refusedOpens;
+    private boolean membersChecked;
     private boolean warned;
+    private volatile @Nullable String lost;
     private volatile boolean loaded;
     private volatile boolean stopped;
 
-    ControlLog(Loop loop, Log log, LogAdmin admin) {
+    ControlLog(Loop loop, Log log, LogAdmin admin, Founding founding) {
         this.loop = loop;
         this.log = log;
         this.admin = admin;
+        this.founding = founding;
         this.feed = new StateFeed(loop, ControlFold.EMPTY);
     }
 
@@ -67,15 +88,71 @@ final class ControlLog {
         return loaded && !stopped;
     }
 
-    void open() {
+    /** Why the log is not the one that the cluster had, if it isn't. Any thread may ask. */
+    Optional<String> lost() {
+        return Optional.ofNullable(lost);
+    }
+
+    /** Completes, with the difference, if the cluster file disagrees with the members that the log had at the start. */
+    CompletableFuture<String> refusal() {
+        return refusal;
+    }
+
+    Members membersInFile() {
+        return founding.members();
+    }
+
+    /** Takes the log from format 1 to format 2. */
+    CompletableFuture<Long> adopt() {
+        return founding.adopt(topic).whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    void start() {
+        open();
+        watch(0);
+    }
+
+    private void open() {
         if (stopped) {
             return;
         }
-        admin.create(Topic.CONTROL, 1)
-                .thenCompose(_ -> admin.startOffsets(Topic.CONTROL, 1))
-                .thenCompose(start -> admin.endOffsets(Topic.CONTROL, 1)
-                        .thenAcceptAsync(end -> read(start.getFirst(), end.getFirst()), loop))
+        founding.open(state())
+                .thenCompose(found -> admin.startOffsets(found, 1)
+                        .thenCompose(start -> admin.endOffsets(found, 1)
+                                .thenAcceptAsync(end -> read(found, start.getFirst(), end.getFirst()), loop)))
                 .exceptionallyAsync(this::failed, loop);
+    }
+
+    /** A cursor on a topic that has been deleted just waits. */
+    private void watch(long lastOffset) {
+        long offset = state().getNextOffset();
+        CompletableFuture<Optional<String>> vanished = cursor != null && offset == lastOffset
+                ? founding.vanished(topic)
+                : CompletableFuture.completedFuture(Optional.empty());
+        vanished.exceptionally(_ -> Optional.empty())
+                .thenAcceptAsync(
+                        reason -> {
+                            reason.ifPresent(this::stopAsLost);
+                            if (!stopped) {
+                                loop.schedule(SILENT_MS, () -> watch(offset));
+                            }
+                        },
+                        loop);
+    }
+
+    private void stopAsLost(String reason) {
+        setLost(reason);
+        stop();
+    }
+
+    private void setLost(String reason) {
+        if (lost == null) {
+            LOG.error(
+                    "{}. This controller changes nothing. Servers keep their data and serve it; see \"The log is lost\""
+                            + " in the runbook",
+                    reason);
+        }
+        lost = reason;
     }
 
     void stop() {
@@ -89,7 +166,7 @@ final class ControlLog {
     /** Completes on the loop with the state's offset after the record, or fails with the fold's rejection. */
     CompletableFuture<Long> append(ControlRecord record) {
         long sentMs = loop.nowMs();
-        return log.append(Topic.CONTROL, 0, record.toByteArray())
+        return log.append(topic, 0, record.toByteArray())
                 .thenComposeAsync(
                         offset -> feed.await(state -> state.getNextOffset() > offset, FOLD_TIMEOUT_MS)
                                 .handle((state, timeout) -> outcome(offset, sentMs, timeout == null)),
@@ -105,7 +182,7 @@ final class ControlLog {
     /** As {@link #catchUp}, and tells the log's time. */
     CompletableFuture<ClockReading> readClock() {
         long sentMs = loop.nowMs();
-        return log.appendTimed(Topic.CONTROL, 0, NO_CHANGE.toByteArray())
+        return log.appendTimed(topic, 0, NO_CHANGE.toByteArray())
                 .thenComposeAsync(
                         saved -> {
                             ClockReading clock = ClockReading.of(saved.appendTimeMs(), sentMs, loop.nowMs());
@@ -122,8 +199,11 @@ final class ControlLog {
     /** Appends a snapshot, then trims to the one before, which leaves slow readers time to get past. */
     CompletableFuture<Void> snapshot() {
         long previous = latestSnapshot;
-        return append(NO_CHANGE.toBuilder().setSnapshot(state()).build())
-                .thenCompose(_ -> admin.trim(Topic.CONTROL, List.of(previous)));
+        CompletableFuture<Long> appended = CompletableFuture.completedFuture(0L);
+        for (ControlRecord part : Snapshots.records(state())) {
+            appended = appended.thenCompose(_ -> append(part));
+        }
+        return appended.thenCompose(_ -> admin.trim(Topic.CONTROL, List.of(previous)));
     }
 
     private long outcome(long offset, long sentMs, boolean folded) {
@@ -139,16 +219,45 @@ final class ControlLog {
         return offset + 1;
     }
 
-    private void read(long start, long end) {
+    private void read(Topic found, long start, long end) {
         if (stopped) {
             return;
         }
+        if (topic.identity() != 0 && !topic.equals(found)) {
+            stopAsLost("The control log is gone, and another has its name");
+            return;
+        }
+        topic = found;
         warned = false;
+        refusedOpens = 0;
         endAtOpen = end;
         beforeSnapshot.clear();
-        loaded = start <= state().getNextOffset() && end <= state().getNextOffset();
-        cursor = log.open(Topic.CONTROL, 0, Math.max(start, state().getNextOffset()), LogRecord.NO_EPOCH);
-        readOn(cursor);
+        Log.Cursor opened = log.open(topic, 0, Math.max(start, state().getNextOffset()), LogRecord.NO_EPOCH);
+        cursor = opened;
+        loaded = start <= state().getNextOffset() && isTheClusters();
+        readOn(opened);
+    }
+
+    /** Whether the state has reached the log's end, and fits both this controller's past and its file. */
+    private boolean isTheClusters() {
+        ClusterState state = state();
+        if (state.getNextOffset() < endAtOpen) {
+            return false;
+        }
+        Optional<String> mismatch = founding.mismatch(topic, state);
+        if (mismatch.isPresent()) {
+            setLost(mismatch.get());
+            return false;
+        }
+        lost = null;
+        if (States.upgraded(state)) {
+            if (!membersChecked) {
+                Memberships.refusal(state.getMembers(), membersInFile()).ifPresent(refusal::complete);
+                membersChecked = true;
+            }
+            admin.follow(state.getMembers());
+        }
+        return !refusal.isDone();
     }
 
     private void readOn(Log.Cursor from) {
@@ -157,7 +266,7 @@ final class ControlLog {
                         records -> {
                             if (!stopped) {
                                 records.forEach(record -> take(record.offset(), parse(record)));
-                                loaded = beforeSnapshot.isEmpty() && state().getNextOffset() >= endAtOpen;
+                                loaded = beforeSnapshot.isEmpty() && isTheClusters();
                                 readOn(from);
                             }
                         },
@@ -172,11 +281,17 @@ final class ControlLog {
 
     private @Nullable Void failed(Throwable failure) {
         TarnException cause = TarnException.from(failure);
-        if (cause.code() == ErrorCode.CORRUPT || cause.code() == ErrorCode.NEWER_FORMAT) {
+        if (cause.code() == ErrorCode.CORRUPT) {
+            stopAsLost(cause.getMessage());
+        } else if (cause.code() == ErrorCode.NEWER_FORMAT) {
             LOG.error("This controller has stopped, because it can't follow the control log: {}", cause.getMessage());
             stop();
         } else if (!stopped) {
-            if (!warned && cause.code() != ErrorCode.NOT_FOUND) {
+            if (cause.code() == ErrorCode.CONFLICT) {
+                if (++refusedOpens >= LOST_AFTER_OPENS) {
+                    setLost(cause.getMessage());
+                }
+            } else if (!warned && cause.code() != ErrorCode.NOT_FOUND) {
                 LOG.warn("Waiting for the control log: {}", cause.getMessage());
                 warned = true;
             }
@@ -200,13 +315,16 @@ final class ControlLog {
             return;
         }
         beforeSnapshot.put(offset, record);
-        ClusterState snapshot = record.getSnapshot();
-        if (record.hasSnapshot() && snapshot.getNextOffset() >= beforeSnapshot.firstKey()) {
-            feed.reset(snapshot);
-            outcomesKnownFrom = snapshot.getNextOffset();
-            beforeSnapshot.tailMap(snapshot.getNextOffset()).forEach(this::fold);
-            beforeSnapshot.clear();
+        if (Snapshots.endedBy(record).orElse(-1) >= beforeSnapshot.firstKey()) {
+            Snapshots.assemble(beforeSnapshot.values(), record).ifPresent(this::restore);
         }
+    }
+
+    private void restore(ClusterState snapshot) {
+        feed.reset(snapshot);
+        outcomesKnownFrom = snapshot.getNextOffset();
+        beforeSnapshot.tailMap(snapshot.getNextOffset()).forEach(this::fold);
+        beforeSnapshot.clear();
     }
 
     private void fold(long offset, ControlRecord record) {
@@ -218,8 +336,6 @@ final class ControlLog {
                         Math.max(outcomesKnownFrom, rejections.pollFirstEntry().getKey() + 1);
             }
         }
-        if (record.hasSnapshot()) {
-            latestSnapshot = Math.max(latestSnapshot, record.getSnapshot().getNextOffset());
-        }
+        latestSnapshot = Math.max(latestSnapshot, Snapshots.endedBy(record).orElse(0));
     }
 }

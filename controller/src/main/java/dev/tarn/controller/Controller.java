@@ -8,6 +8,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Region;
@@ -18,9 +19,11 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.protocol.runtime.Loop;
@@ -47,6 +50,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final ClusterConfig cluster;
     private final NodeConfig node;
     private final Loop loop;
+    private final InstantSource wallClock;
     private final LogAdmin admin;
     private final RebuildBudget budget;
     private final MeterRegistry meters;
@@ -58,10 +62,11 @@ public final class Controller implements CallHandler, AutoCloseable {
     private long lastTickMs;
     private boolean claiming;
     private volatile RegionReport report = RegionReport.getDefaultInstance();
+    private volatile int strayTopics;
     private volatile boolean active;
     private volatile boolean closed;
 
-    /** What a controller takes from the world. The wall clock serves only to doubt an existing Kafka's. */
+    /** What a controller takes from the world. The wall clock serves only to doubt an existing Kafka's, and to tell claims apart. */
     public record Environment(
             Loop loop,
             InstantSource wallClock,
@@ -70,14 +75,24 @@ public final class Controller implements CallHandler, AutoCloseable {
             LogAdmin admin,
             MeterRegistry meters) {}
 
-    private Controller(ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
+    private Controller(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Environment environment,
+            RebuildBudget budget,
+            Witnesses witnesses) {
         this.cluster = cluster;
         this.node = node;
         this.budget = budget;
         loop = environment.loop();
         admin = environment.admin();
         meters = environment.meters();
-        log = new ControlLog(loop, environment.log(), admin);
+        log = new ControlLog(
+                loop,
+                environment.log(),
+                admin,
+                new Founding(environment.log(), admin, witnesses, Memberships.of(cluster)));
+        wallClock = environment.wallClock();
         commands = new Commands(cluster, loop, new Cuts(cluster, environment, log), log, admin);
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
         standby = new Standby(node, rank, loop, log);
@@ -86,10 +101,19 @@ public final class Controller implements CallHandler, AutoCloseable {
 
     public static Controller start(
             ClusterConfig cluster, NodeConfig node, Environment environment, RebuildBudget budget) {
-        Controller controller = new Controller(cluster, node, environment, budget);
+        return start(cluster, node, environment, budget, Witnesses.NONE);
+    }
+
+    public static Controller start(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Environment environment,
+            RebuildBudget budget,
+            Witnesses witnesses) {
+        Controller controller = new Controller(cluster, node, environment, budget, witnesses);
         new ControllerMeters(controller, node.region(), environment.meters()).register();
         controller.log.feed().addListener(state -> controller.managing().ifPresent(RegionManager::stateChanged));
-        controller.loop.execute(controller.log::open);
+        controller.loop.execute(controller.log::start);
         controller.loop.execute(controller::tick);
         return controller;
     }
@@ -107,10 +131,34 @@ public final class Controller implements CallHandler, AutoCloseable {
         return log.state();
     }
 
+    /** Why the log is not the one that the cluster had, if it isn't. */
+    public Optional<String> logLost() {
+        return log.lost();
+    }
+
+    /** Completes, with the difference, if its cluster file disagrees with the log. It then does nothing. */
+    public CompletableFuture<String> refusal() {
+        return log.refusal();
+    }
+
+    /** Empty unless it follows the cluster's log. */
+    Optional<LogPosition> position() {
+        return log.following() ? Optional.of(Lineage.position(state())) : Optional.empty();
+    }
+
+    int strayTopics() {
+        return strayTopics;
+    }
+
     @Override
     public CompletableFuture<Reply> handle(Call call) {
         if (call.hasDescribeNode()) {
             return CompletableFuture.completedFuture(describe());
+        }
+        Optional<String> lost = logLost();
+        if (lost.isPresent()) {
+            // Another controller may be able to take a command.
+            return refuse(call.hasSyncState() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE, lost.get());
         }
         if (closed || !log.following()) {
             return refuse(ErrorCode.UNAVAILABLE, "Controller " + node.name() + " is waiting for the control log");
@@ -118,6 +166,10 @@ public final class Controller implements CallHandler, AutoCloseable {
         return switch (call.getKindCase()) {
             case SYNC_STATE -> log.feed().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
+            case CHECK_IN ->
+                CompletableFuture.completedFuture(Reply.newBuilder()
+                        .setRefusal(CheckIns.refusal(state(), call.getCheckIn()).orElse(""))
+                        .build());
             case REPORT -> CompletableFuture.supplyAsync(() -> take(call.getReport()), loop);
             default ->
                 refuse(ErrorCode.INVALID, node.name() + " is a controller, and doesn't take " + call.getKindCase());
@@ -149,6 +201,12 @@ public final class Controller implements CallHandler, AutoCloseable {
             throw new TarnException(
                     ErrorCode.INVALID, node.name() + " takes reports from the servers of " + node.region() + " only");
         }
+        log.feed().checkLineage(report.getPosition());
+        if (States.upgraded(state())) {
+            States.refusal(state(), node.region(), server.getName()).ifPresent(reason -> {
+                throw new TarnException(ErrorCode.CONFLICT, reason);
+            });
+        }
         managing()
                 .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, node.name() + " is a standby"))
                 .take(report);
@@ -175,6 +233,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             manager = null;
         }
         active = manager != null;
+        strayTopics = manager == null ? 0 : manager.strayTopics();
         report = manager == null ? RegionReport.getDefaultInstance() : manager.report();
         if (manager != null) {
             manager.tick();
@@ -185,7 +244,8 @@ public final class Controller implements CallHandler, AutoCloseable {
 
     private void standBy() {
         Region region = log.state().getRegionsOrDefault(node.region(), Region.getDefaultInstance());
-        if (standby.shouldClaim(region)) {
+        boolean retired = States.upgraded(state()) && !state().containsRegions(node.region());
+        if (!retired && standby.shouldClaim(region)) {
             claim(region.getTerm() + 1);
         }
     }
@@ -197,7 +257,8 @@ public final class Controller implements CallHandler, AutoCloseable {
                 .setController(node.name())
                 .setControllerAddress(node.address())
                 .setTerm(number)
-                .addAllClusterRegions(dataRegions())
+                .addAllClusterRegions(log.membersInFile().getServingRegionsList())
+                .setNonce(wallClock.millis())
                 .build();
         log.append(ControlFold.record(claim)).whenComplete((offset, failure) -> {
             claiming = false;
@@ -205,22 +266,17 @@ public final class Controller implements CallHandler, AutoCloseable {
             if (failure == null) {
                 LOG.info("{} manages region {} in term {}", node.name(), node.region(), number);
                 List<String> servers = Lists.transform(cluster.nodes(Role.SERVER, node.region()), NodeConfig::name);
+                Term term = new Term(node.region(), number, loop, log);
+                Auditor auditor = new Auditor(term, loop, log, admin, ControllerMeters.repairs(meters));
                 manager = new RegionManager(
-                        new Term(node.region(), number, loop, log), loop, log, admin, budget, servers);
+                        term, loop, log, new Janitor(term, loop, log, admin, auditor), budget, servers);
             }
         });
     }
 
-    /** A region of log nodes alone takes no part in an activation. */
-    private List<String> dataRegions() {
-        return cluster.nodes(Role.CONTROLLER).stream()
-                .map(NodeConfig::region)
-                .distinct()
-                .toList();
-    }
-
     private Reply describe() {
         NodeReport.Builder described = NodeReport.newBuilder().setReady(ready());
+        logLost().ifPresent(described::setLogLost);
         if (active) {
             described.setRegion(report);
         }

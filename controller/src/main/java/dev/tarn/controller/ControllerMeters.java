@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Region;
 import dev.tarn.protocol.TarnException;
@@ -18,9 +19,18 @@ record ControllerMeters(Controller controller, String region, MeterRegistry mete
         return meters.counter("tarn.controller.commands", "outcome", outcome);
     }
 
+    static Counter repairs(MeterRegistry meters) {
+        return meters.counter("tarn.controller.topic.repairs");
+    }
+
     void register() {
         // Prometheus sees no increase in a counter that first appears at 1.
         commands(meters, null);
+        repairs(meters);
+        gauge("format", () -> States.upgraded(controller.state()) ? 2 : 1);
+        gauge("log.lost", () -> controller.logLost().isPresent() ? 1 : 0);
+        gauge("topics.stray", controller::strayTopics);
+        gauge("datasets.faulty", this::faultyDatasets);
         gauge("active", () -> controller.active() ? 1 : 0);
         gauge("offset", () -> controller.state().getNextOffset());
         gauge("regions.healthy", () -> States.healthyRegions(controller.state()).size());
@@ -44,6 +54,12 @@ record ControllerMeters(Controller controller, String region, MeterRegistry mete
         return controller.state().getDatasetsMap().values().stream()
                 .flatMap(dataset -> dataset.getPushesList().stream())
                 .filter(push -> push.getStage() == stage && !push.getHeld())
+                .count();
+    }
+
+    private long faultyDatasets() {
+        return controller.state().getDatasetsMap().values().stream()
+                .filter(Dataset::hasLogFault)
                 .count();
     }
 

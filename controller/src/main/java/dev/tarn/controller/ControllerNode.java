@@ -16,10 +16,20 @@ import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A controller on real threads and sockets. It keeps nothing on disk. */
+/** A controller on real threads and sockets. It needs nothing from its disk, where it notes how far it has read. */
 public final class ControllerNode implements RunningNode {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+    private static final long NOTE_MS = 2_000;
+
+    private final ScheduledExecutorService noting = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("tarn-controller-note").factory());
     private final ThreadLoop loop;
     private final NettyTransport transport;
     private final KafkaLog log;
@@ -32,6 +42,7 @@ public final class ControllerNode implements RunningNode {
         transport = new NettyTransport(cluster, 1);
         log = new KafkaLog(cluster, node.region());
         admin = new KafkaLogAdmin(cluster);
+        NodeWitnesses witnesses = new NodeWitnesses(cluster, node, transport);
         controller = Controller.start(
                 cluster,
                 node,
@@ -44,7 +55,14 @@ public final class ControllerNode implements RunningNode {
                         meters),
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
-                        : RebuildBudget.DEFAULT);
+                        : RebuildBudget.DEFAULT,
+                witnesses);
+        noting.scheduleWithFixedDelay(
+                () -> controller.position().ifPresent(witnesses::save), NOTE_MS, NOTE_MS, TimeUnit.MILLISECONDS);
+        controller.refusal().thenAccept(reason -> {
+            LOG.error("{} may not start. {}", node.name(), reason);
+            Runtime.getRuntime().halt(1);
+        });
     }
 
     public static ControllerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry meters) {
@@ -81,6 +99,7 @@ public final class ControllerNode implements RunningNode {
         if (server != null) {
             server.close();
         }
+        noting.shutdown();
         controller.close();
         log.close();
         admin.close();

@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.Maps;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
@@ -9,19 +10,26 @@ import dev.tarn.proto.Push;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the log match the control state: trims streams and the control log, and deletes the topics that nothing needs.
  *
  * <p>It acts only on what can't be undone, so a stale state or a second janitor does no harm. A topic that the state
  * doesn't know may be one that another controller has just created. Its id is retired in the control log first: then
- * either that controller's record came earlier and the retirement fails, or it comes later and is refused.
+ * either that controller's record came earlier and the retirement fails, or it comes later and is refused. An unknown
+ * topic that holds records is kept for good, since the state may be the one that is wrong.
  */
 final class Janitor {
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
     private static final long SWEEP_MS = 5_000;
     private static final long ABANDONED_AFTER_MS = 120_000;
 
@@ -31,11 +39,14 @@ final class Janitor {
     private final LogAdmin admin;
     private final Map<Topic, List<Long>> trimmed = new HashMap<>();
     private final Map<Topic, Long> unknownSinceMs = new HashMap<>();
+    private final Set<Topic> strays = new HashSet<>();
+    private final Auditor auditor;
     private long sweptMs;
 
     private record Job(String action, Topic topic) {}
 
-    Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin) {
+    Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin, Auditor auditor) {
+        this.auditor = auditor;
         this.term = term;
         this.loop = loop;
         this.log = log;
@@ -44,7 +55,12 @@ final class Janitor {
     }
 
     void tick() {
-        if (loop.nowMs() - sweptMs < SWEEP_MS || !onDuty()) {
+        if (!onDuty()) {
+            strays.clear();
+            return;
+        }
+        auditor.tick();
+        if (loop.nowMs() - sweptMs < SWEEP_MS) {
             return;
         }
         sweptMs = loop.nowMs();
@@ -53,6 +69,11 @@ final class Janitor {
         }
         log.state().getDatasetsMap().values().forEach(this::trim);
         term.once(new Job("sweep", Topic.CONTROL), () -> admin.topics().thenAcceptAsync(this::sweep, loop));
+    }
+
+    /** How many topics hold records that nothing in the state accounts for. */
+    int strays() {
+        return strays.size();
     }
 
     /** One region's controller is enough. */
@@ -75,17 +96,20 @@ final class Janitor {
     private void sweep(Set<Topic> topics) {
         trimmed.keySet().retainAll(topics);
         unknownSinceMs.keySet().retainAll(topics);
-        topics.stream().filter(topic -> topic.kind() != Topic.Kind.CONTROL).forEach(this::sweep);
+        strays.retainAll(topics);
+        Set<Long> retired = Set.copyOf(log.state().getRetiredIdsList());
+        Map<Long, Dataset> datasets =
+                Maps.uniqueIndex(log.state().getDatasetsMap().values(), Dataset::getId);
+        topics.stream()
+                .filter(topic -> topic.kind() != Topic.Kind.CONTROL)
+                .forEach(topic -> sweep(topic, datasets.get(topic.datasetId()), retired));
     }
 
-    private void sweep(Topic topic) {
-        ClusterState state = log.state();
-        List<Long> retired = state.getRetiredIdsList();
-        Dataset dataset = States.dataset(state, topic.datasetId()).orElse(null);
+    private void sweep(Topic topic, @Nullable Dataset dataset, Set<Long> retired) {
         if (retired.contains(topic.datasetId()) || retired.contains(topic.pushId())) {
             delete(topic);
         } else if (dataset == null) {
-            retireIfAbandoned(topic, topic.datasetId());
+            retireIfAbandoned(topic, topic.kind() == Topic.Kind.BATCH ? topic.pushId() : topic.datasetId());
         } else if (topic.kind() == Topic.Kind.BATCH) {
             Optional<Push> push = States.push(dataset, topic.pushId());
             if (push.isEmpty()) {
@@ -97,11 +121,31 @@ final class Janitor {
     }
 
     private void retireIfAbandoned(Topic topic, long id) {
-        if (loop.nowMs() - unknownSinceMs.computeIfAbsent(topic, _ -> loop.nowMs()) > ABANDONED_AFTER_MS) {
+        long unknownMs = loop.nowMs() - unknownSinceMs.computeIfAbsent(topic, _ -> loop.nowMs());
+        if (unknownMs > ABANDONED_AFTER_MS && !strays.contains(topic)) {
             term.once(
                     new Job("retire", topic),
-                    () -> term.decide(Decision.newBuilder().setRetireId(id)));
+                    () -> isEmpty(topic).thenComposeAsync(empty -> retire(topic, id, empty), loop));
         }
+    }
+
+    private CompletableFuture<Boolean> isEmpty(Topic topic) {
+        return admin.describe(topic)
+                .thenCompose(
+                        status -> admin.endOffsets(topic, status.orElseThrow().partitions()))
+                .thenApply(ends -> ends.stream().allMatch(end -> end == 0));
+    }
+
+    private CompletableFuture<Long> retire(Topic topic, long id, boolean empty) {
+        if (empty) {
+            return term.decide(Decision.newBuilder().setRetireId(id));
+        }
+        LOG.warn(
+                "A {} topic with the id {} holds records, but the control state doesn't know it. It is kept",
+                topic.kind(),
+                "%016x".formatted(id));
+        strays.add(topic);
+        return CompletableFuture.completedFuture(0L);
     }
 
     private void delete(Topic topic) {

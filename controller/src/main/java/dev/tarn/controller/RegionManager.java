@@ -3,7 +3,6 @@ package dev.tarn.controller;
 import com.google.common.collect.Iterables;
 import dev.tarn.controller.plan.Planner;
 import dev.tarn.controller.plan.RebuildBudget;
-import dev.tarn.log.LogAdmin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
@@ -59,6 +58,7 @@ final class RegionManager {
     private final Progress progress;
     private final Pushes pushes;
     private final Janitor janitor;
+    private final Upgrade upgrade;
     private final Census census;
     private final Crowd crowd = new Crowd();
     private final long startedMs;
@@ -77,7 +77,7 @@ final class RegionManager {
     private int heartbeatsInFlight;
 
     RegionManager(
-            Term term, Loop loop, ControlLog log, LogAdmin admin, RebuildBudget budget, List<String> expectedServers) {
+            Term term, Loop loop, ControlLog log, Janitor janitor, RebuildBudget budget, List<String> expectedServers) {
         this.term = term;
         this.loop = loop;
         this.log = log;
@@ -90,7 +90,8 @@ final class RegionManager {
         replicas = new ReplicaWatch(term.region(), membership, startedMs);
         progress = new Progress(term.region(), membership);
         pushes = new Pushes(term, log);
-        janitor = new Janitor(term, loop, log, admin);
+        this.janitor = janitor;
+        upgrade = new Upgrade(term, log, startedMs);
         census = new Census(term.region(), membership);
         assessed = recorded().getProgress();
         stateChanged();
@@ -98,6 +99,10 @@ final class RegionManager {
 
     boolean current() {
         return term.current();
+    }
+
+    int strayTopics() {
+        return janitor.strays();
     }
 
     RegionReport report() {
@@ -133,6 +138,7 @@ final class RegionManager {
         } else if (assessed.getAppliedOffset() < log.feed().awaitedOffset()) {
             reviewSoon();
         }
+        upgrade.take(report, loop.nowMs());
         report.getFailedPushesList().forEach(pushes::failed);
     }
 
@@ -156,6 +162,7 @@ final class RegionManager {
             reviewSoon();
         }
         janitor.tick();
+        upgrade.tick();
         census.tick(log.state(), nowMs, logSilent);
     }
 
@@ -217,6 +224,7 @@ final class RegionManager {
             judgeOutage();
             next = progress.assess(log.state(), nowMs).setImpaired(outage == Membership.Outage.MAJORITY);
         }
+        upgrade.vote(next, nowMs);
         RegionProgress now = next.setAppliedOffset(
                         progress.appliedOffset(log.feed().awaitedOffset()))
                 .build();
@@ -271,8 +279,7 @@ final class RegionManager {
                 .toList();
         RebuildBudget allowed = outage == Membership.Outage.SMALL ? budget : RebuildBudget.NONE;
         List<Place> places = Planner.plan(term.region(), membership.hosts(), datasets, replicas, allowed);
-        if (!places.isEmpty()) {
-            Plan plan = Plan.newBuilder().addAllPlaces(places).build();
+        for (Plan plan : PlanRecords.split(places)) {
             nextPlanMs += plan.getSerializedSize() / PLAN_BYTES_PER_MS;
             appends.add(term.decide(Decision.newBuilder().setPlan(plan)));
         }

@@ -1,8 +1,11 @@
 package dev.tarn.controller;
 
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Decision;
+import dev.tarn.proto.Region;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.HashSet;
 import java.util.Set;
@@ -33,8 +36,21 @@ final class Term {
         return region;
     }
 
+    long number() {
+        return number;
+    }
+
     boolean current() {
-        return log.following() && log.state().getRegionsOrThrow(region).getTerm() == number;
+        Region recorded = log.state().getRegionsOrDefault(region, Region.getDefaultInstance());
+        return log.following() && recorded.getTerm() == number;
+    }
+
+    /** Appends a command that counts only in this term, and only if its target is as this controller sees it. */
+    CompletableFuture<Long> command(Command.Builder command) {
+        return log.append(ControlFold.record(command.setTermRegion(region)
+                .setTerm(number)
+                .setSeen(Lineage.position(log.state()))
+                .build()));
     }
 
     CompletableFuture<Long> decide(Decision.Builder decision) {

@@ -208,6 +208,9 @@ class ControllerTest {
         loop.runFor(1000);
         assertThat(cluster.state().containsServers("east-s0")).isFalse();
         cluster.paused.clear();
+        loop.runFor(5000);
+        assertThat(cluster.state().containsServers("east-s0")).isFalse();
+        cluster.run(command().setDrainServer(SetDrained.newBuilder().setName("east-s0")));
         loop.runUntil(5000, () -> replicasOn("east-s0") == 9);
     }
 

@@ -8,13 +8,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -37,15 +38,17 @@ final class Appender implements AutoCloseable {
     private static final long LONGEST_RETRY_MS = 100;
     private static final int WAIT_PER_RETRY = 20;
     private static final long IDLE_MS = 200;
+    private static final String REPLACED = "its topic was deleted, and another has its name";
 
     private final Lane lane;
-    private final Supplier<Producer<byte[], byte[]>> producers;
+    private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
+    private final TopicIdentities identities = new TopicIdentities();
     private final BlockingQueue<Append> arrivals = new LinkedBlockingQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final @Nullable Pacer pacer;
     private final Thread thread;
     /** Ends the thread's wait, and is never sent. */
-    private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]));
+    private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]), 0);
 
     private volatile boolean closed;
 
@@ -53,21 +56,23 @@ final class Appender implements AutoCloseable {
     private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
     private @Nullable Producer<byte[], byte[]> producer;
     private final StallWatch stalls;
+    private final Deadlines deadlines;
     private RetryCount retries = RetryCount.UNKNOWN;
     /** When the producer last took a record, or there was none to offer. */
     private long flowingNanos = System.nanoTime();
 
-    Appender(Lane lane, Supplier<Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
+    Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
         this.lane = lane;
         this.producers = producers;
         stalls = new StallWatch(lane);
+        deadlines = new Deadlines(lane);
         this.pacer = pacer;
         thread = Threads.daemon("tarn-log-append-" + lane, this::run);
         thread.start();
     }
 
-    CompletableFuture<RecordMetadata> append(String topic, int partition, byte[] value) {
-        Append append = new Append(new ProducerRecord<>(topic, partition, null, value));
+    CompletableFuture<RecordMetadata> append(String topic, long identity, int partition, byte[] value) {
+        Append append = new Append(new ProducerRecord<>(topic, partition, null, value), identity);
         if (waitingBytes.addAndGet(append.bytes()) > MAX_WAITING_BYTES) {
             refuse(append, new TarnException(ErrorCode.OVERLOADED, "Too many writes are waiting for the log"));
             return append.result;
@@ -85,6 +90,7 @@ final class Appender implements AutoCloseable {
                 lineUpArrivals();
                 lines.values().forEach(this::send);
                 lines.values().removeIf(Queue::isEmpty);
+                deadlines.check();
                 if (producer != null) {
                     stalls.check(producer);
                 }
@@ -131,6 +137,9 @@ final class Appender implements AutoCloseable {
                 waitingBytes.addAndGet(-append.bytes());
                 stalls.sent(append.record.topic(), append.result);
                 pace(append);
+                deadlines.watch(append.result);
+            } else if (refusal instanceof TarnException known) {
+                refuse(append, known);
             } else if (refusal instanceof AuthenticationException) {
                 refuse(append, notSent(ErrorCode.UNAUTHENTICATED, refusal));
             } else if (refusal instanceof AuthorizationException) {
@@ -167,9 +176,13 @@ final class Appender implements AutoCloseable {
     private @Nullable Exception offer(Append append) {
         try {
             if (producer == null) {
-                producer = producers.get();
+                producer = producers.apply(identities);
                 retries = RetryCount.of(producer);
             }
+            if (identities.replaced(producer, append.record.topic(), append.identity)) {
+                return new TarnException(ErrorCode.CORRUPT, "The log did not take the write: " + REPLACED);
+            }
+            append.producer = producer;
             append.refusal = null;
             append.retriesBefore = retries.mark();
             producer.send(append.record, append);
@@ -206,7 +219,7 @@ final class Appender implements AutoCloseable {
         return new TarnException(code, "The log did not take the write: " + hint + why, cause);
     }
 
-    private static TarnException unknown(Exception cause) {
+    static TarnException unknown(Exception cause) {
         return new TarnException(
                 ErrorCode.OUTCOME_UNKNOWN,
                 "The log did not confirm the write, which may or may not be saved: " + cause.getMessage(),
@@ -222,6 +235,7 @@ final class Appender implements AutoCloseable {
 
     private final class Append implements Callback {
         final ProducerRecord<byte[], byte[]> record;
+        final long identity;
         final CompletableFuture<RecordMetadata> result = new CompletableFuture<>();
         final long arrivalNanos = System.nanoTime();
 
@@ -230,8 +244,11 @@ final class Appender implements AutoCloseable {
         @Nullable
         Exception refusal;
 
-        Append(ProducerRecord<byte[], byte[]> record) {
+        volatile @Nullable Producer<byte[], byte[]> producer;
+
+        Append(ProducerRecord<byte[], byte[]> record, long identity) {
             this.record = record;
+            this.identity = identity;
         }
 
         long bytes() {
@@ -252,6 +269,8 @@ final class Appender implements AutoCloseable {
                 result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
+            } else if (identities.replaced(Objects.requireNonNull(producer), record.topic(), identity)) {
+                result.completeExceptionally(unknown(new KafkaException(REPLACED)));
             } else if (saved.hasOffset()) {
                 result.complete(saved);
             } else {

@@ -42,8 +42,10 @@ public final class KafkaClients {
         return Admin.create(settings);
     }
 
-    Producer<byte[], byte[]> producer(Lane lane) {
-        return new KafkaProducer<>(producerSettings(lane), new ByteArraySerializer(), new ByteArraySerializer());
+    Producer<byte[], byte[]> producer(Lane lane, TopicIdentities identities) {
+        Map<String, Object> settings = producerSettings(lane);
+        settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
+        return new KafkaProducer<>(settings, identities, new ByteArraySerializer());
     }
 
     private Map<String, Object> producerSettings(Lane lane) {

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.nio.charset.StandardCharsets;
@@ -27,22 +28,15 @@ public final class KafkaLayout {
      */
     public static final int SOCKET_BUFFER_BYTES = -1;
 
-    private final List<List<NodeConfig>> brokersByRegion;
-    private final List<String> regionsWithCopies;
+    private final ClusterConfig cluster;
+    private final int regionsWithCopies;
     private final String prefix;
     private final Pattern names;
 
     public KafkaLayout(ClusterConfig cluster) {
-        brokersByRegion = cluster.regions().stream()
-                .map(region -> cluster.nodes(Role.LOG, region))
-                .filter(brokers -> !brokers.isEmpty())
-                .toList();
-        regionsWithCopies = cluster.kafka() == null
-                ? brokersByRegion.stream()
-                        .map(brokers -> brokers.get(0).region())
-                        .toList()
-                : List.copyOf(cluster.regions());
-        if (regionsWithCopies.isEmpty()) {
+        this.cluster = cluster;
+        regionsWithCopies = Memberships.of(cluster).getLogRegionsCount();
+        if (regionsWithCopies == 0) {
             throw new TarnException(ErrorCode.INVALID, "The cluster has neither a log node nor a [kafka] table");
         }
         if (brokers().stream().map(KafkaLayout::brokerId).distinct().count()
@@ -55,24 +49,32 @@ public final class KafkaLayout {
 
     /** Follows from the name alone, so that editing the cluster file renumbers no broker. */
     public static int brokerId(NodeConfig node) {
+        return brokerId(node.name());
+    }
+
+    public static int brokerId(String node) {
         return Hashing.murmur3_32_fixed()
-                        .hashString(node.name(), StandardCharsets.UTF_8)
+                        .hashString(node, StandardCharsets.UTF_8)
                         .asInt()
                 >>> 2;
     }
 
     public List<NodeConfig> brokers() {
-        return brokersByRegion.stream().flatMap(List::stream).toList();
+        return cluster.nodes(Role.LOG);
     }
 
-    /** The members of Kafka's metadata quorum: each region's first log node. */
+    /** The members of Kafka's metadata quorum. */
     public List<NodeConfig> voters() {
-        return brokersByRegion.stream().map(brokers -> brokers.get(0)).toList();
+        return cluster.voters();
     }
 
     /** How many regions must have a record on disk before it is acknowledged. */
     public int majority() {
-        return regionsWithCopies.size() / 2 + 1;
+        return majority(regionsWithCopies);
+    }
+
+    private static int majority(int regions) {
+        return regions / 2 + 1;
     }
 
     public String name(Topic topic) {
@@ -100,18 +102,6 @@ public final class KafkaLayout {
         return Long.parseUnsignedLong(match.group(group), 16);
     }
 
-    /** In the order of all lists by region. */
-    List<String> regionsWithCopies() {
-        return regionsWithCopies;
-    }
-
-    /** Of the cluster's own log nodes. */
-    List<List<Integer>> brokerIdsByRegion() {
-        return brokersByRegion.stream()
-                .map(brokers -> brokers.stream().map(KafkaLayout::brokerId).toList())
-                .toList();
-    }
-
     /** One broker of each region, the preferred leader first. Copies go round evenly, and so do leaders unless {@code leading} is the index of a region. */
     static List<Integer> replicas(List<List<Integer>> idsByRegion, Topic topic, int partition, int leading) {
         int regions = idsByRegion.size();
@@ -134,10 +124,10 @@ public final class KafkaLayout {
         return a * b / IntMath.gcd(a, b);
     }
 
-    Map<String, String> topicSettings(Topic topic) {
+    static Map<String, String> topicSettings(Topic topic, int regions) {
         return Map.of(
                 "flush.messages", "1",
-                "min.insync.replicas", String.valueOf(majority()),
+                "min.insync.replicas", String.valueOf(majority(regions)),
                 "unclean.leader.election.enable", "false",
                 "message.timestamp.type", "LogAppendTime",
                 "cleanup.policy", "delete",

@@ -68,7 +68,7 @@ public final class KafkaLog implements Log {
                 throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
             }
             return appender(Lane.of(topic), partition)
-                    .append(names.getUnchecked(topic), partition, value)
+                    .append(names.getUnchecked(topic), topic.identity(), partition, value)
                     .thenApply(outcome);
         } catch (TarnException refused) {
             return CompletableFuture.failedFuture(refused);
@@ -81,7 +81,7 @@ public final class KafkaLog implements Log {
         boolean paced = bulk && !UNLIMITED;
         return appenders.computeIfAbsent(
                 new Producing(lane, bulk ? partition % bulkProducers : 0),
-                unused -> new Appender(lane, () -> clients.producer(lane), paced ? pacer : null));
+                unused -> new Appender(lane, identities -> clients.producer(lane, identities), paced ? pacer : null));
     }
 
     @Override

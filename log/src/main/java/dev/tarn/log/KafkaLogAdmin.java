@@ -1,19 +1,20 @@
 package dev.tarn.log;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.ExistingKafka;
+import dev.tarn.protocol.config.Memberships;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,30 +23,22 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /** Manages the log's topics. It connects at first use. A call that fails with UNAVAILABLE may have taken effect. */
 public final class KafkaLogAdmin implements LogAdmin {
-    /** Kafka refuses to create more than 10,000 in one request. */
-    private static final int PARTITIONS_PER_REQUEST = 4096;
-
     private final ClusterConfig cluster;
     private final KafkaLayout layout;
     private final KafkaClients clients;
@@ -53,84 +46,77 @@ public final class KafkaLogAdmin implements LogAdmin {
             Executors.newSingleThreadExecutor(task -> Threads.daemon("tarn-log-admin", task));
     private volatile @Nullable Admin admin;
     private volatile boolean settingsChecked;
+    private volatile Members members;
 
     public KafkaLogAdmin(ClusterConfig cluster) {
         this.cluster = cluster;
         layout = new KafkaLayout(cluster);
         clients = new KafkaClients(cluster);
+        members = Memberships.of(cluster);
     }
 
     @Override
-    public CompletableFuture<Void> create(Topic topic, int partitions) {
+    public void follow(Members recorded) {
+        members = recorded;
+    }
+
+    @Override
+    public CompletableFuture<Void> checkMembers(Members proposed) {
+        return cluster.kafka() != null
+                ? CompletableFuture.completedFuture(null)
+                : run(kafka -> new KafkaSurvey(kafka, null, proposed).checkComplete());
+    }
+
+    @Override
+    public CompletableFuture<Long> create(Topic topic, int partitions) {
         return create(topic, partitions, "");
     }
 
     @Override
-    public CompletableFuture<Void> create(Topic topic, int partitions, String leadingRegion) {
+    public CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
         if (partitions < 1 || partitions > Limits.PARTITIONS) {
             return CompletableFuture.failedFuture(new TarnException(
                     ErrorCode.INVALID, "A log needs 1 to " + Limits.PARTITIONS + " partitions, not " + partitions));
         }
-        int leading = layout.regionsWithCopies().indexOf(leadingRegion);
-        return brokers()
-                .thenCompose(brokers -> create(
-                        partition -> KafkaLayout.replicas(brokers, topic, partition, leading), topic, partitions));
+        return withTopics(topics -> topics.create(topic, partitions, leadingRegion));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
+        return withTopics(topics -> topics.describe(topic));
+    }
+
+    @Override
+    public CompletableFuture<Void> repair(Topic topic) {
+        return withTopics(topics -> topics.repair(topic));
     }
 
     /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
     public CompletableFuture<?> check() {
-        return brokers();
+        return cluster.kafka() == null
+                ? CompletableFuture.completedFuture(null)
+                : withTopics(CompletableFuture::completedFuture);
     }
 
-    /** Their ids by region. An existing Kafka is asked each time, and its settings are checked until they pass. */
-    private CompletableFuture<List<List<Integer>>> brokers() {
-        ExistingKafka existing = cluster.kafka();
-        if (existing == null) {
-            return CompletableFuture.completedFuture(layout.brokerIdsByRegion());
-        }
+    /** An existing Kafka's settings are checked until they pass. */
+    private <T> CompletableFuture<T> withTopics(Function<KafkaTopics, CompletableFuture<T>> request) {
         return run(kafka -> {
-            KafkaSurvey survey = new KafkaSurvey(kafka, existing, cluster.regions(), layout);
-            return settingsChecked
-                    ? survey.brokersByRegion()
-                    : survey.checkSettings()
-                            .thenRun(() -> settingsChecked = true)
-                            .thenCompose(unused -> survey.brokersByRegion());
+            KafkaSurvey survey = new KafkaSurvey(kafka, cluster.kafka(), members);
+            return survey.brokers().thenCompose(brokers -> {
+                CompletableFuture<Void> checked = cluster.kafka() == null || settingsChecked
+                        ? CompletableFuture.completedFuture(null)
+                        : survey.checkSettings(brokers).thenRun(() -> settingsChecked = true);
+                return checked.thenCompose(unused -> request.apply(new KafkaTopics(kafka, layout, brokers)));
+            });
         });
-    }
-
-    private CompletableFuture<Void> create(Function<Integer, List<Integer>> replicas, Topic topic, int partitions) {
-        List<List<Integer>> steps =
-                Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
-        CompletableFuture<Void> done = createFirst(replicas, topic, steps.get(0));
-        for (List<Integer> step : steps.subList(1, steps.size())) {
-            done = done.thenCompose(unused -> grow(replicas, topic, step));
-        }
-        return done;
-    }
-
-    private CompletableFuture<Void> createFirst(
-            Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
-        Map<Integer, List<Integer>> assignment =
-                partitions.stream().collect(Collectors.toMap(partition -> partition, replicas));
-        NewTopic request = new NewTopic(layout.name(topic), assignment).configs(layout.topicSettings(topic));
-        return change(kafka -> kafka.createTopics(List.of(request)).all(), TopicExistsException.class);
-    }
-
-    private CompletableFuture<Void> grow(
-            Function<Integer, List<Integer>> replicas, Topic topic, List<Integer> partitions) {
-        NewPartitions request = NewPartitions.increaseTo(
-                partitions.get(0) + partitions.size(),
-                partitions.stream().map(replicas).toList());
-        return change(
-                kafka -> kafka.createPartitions(Map.of(layout.name(topic), request))
-                        .all(),
-                InvalidPartitionsException.class);
     }
 
     @Override
     public CompletableFuture<Void> delete(Topic topic) {
-        return change(
-                kafka -> kafka.deleteTopics(List.of(layout.name(topic))).all(), UnknownTopicOrPartitionException.class);
+        return run(kafka -> KafkaTopics.unless(
+                        UnknownTopicOrPartitionException.class,
+                        kafka.deleteTopics(List.of(layout.name(topic))).all())
+                .thenAccept(unused -> {}));
     }
 
     @Override
@@ -192,18 +178,6 @@ public final class KafkaLogAdmin implements LogAdmin {
         return call(kafka -> kafka.deleteRecords(request).all());
     }
 
-    /** A change that Kafka refuses with {@code alreadyDone} has been made before. */
-    private CompletableFuture<Void> change(
-            Function<Admin, KafkaFuture<Void>> request, Class<? extends Exception> alreadyDone) {
-        return call(request).exceptionally(failure -> {
-            TarnException known = TarnException.from(failure);
-            if (alreadyDone.isInstance(known.getCause())) {
-                return null;
-            }
-            throw known;
-        });
-    }
-
     private <T> CompletableFuture<T> call(Function<Admin, KafkaFuture<T>> request) {
         return run(request.andThen(KafkaFuture::toCompletionStage));
     }
@@ -213,7 +187,7 @@ public final class KafkaLogAdmin implements LogAdmin {
             return CompletableFuture.supplyAsync(() -> request.apply(connect()), thread)
                     .thenCompose(answer -> answer)
                     .exceptionally(failure -> {
-                        throw translate(failure instanceof CompletionException ? failure.getCause() : failure);
+                        throw translate(failure);
                     });
         } catch (RejectedExecutionException closed) {
             return CompletableFuture.failedFuture(KafkaLog.closedError());
@@ -229,7 +203,8 @@ public final class KafkaLogAdmin implements LogAdmin {
         return connected;
     }
 
-    static TarnException translate(@Nullable Throwable cause) {
+    static TarnException translate(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (cause instanceof TarnException known) {
             return known;
         }

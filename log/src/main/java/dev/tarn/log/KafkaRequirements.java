@@ -3,8 +3,6 @@ package dev.tarn.log;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -38,18 +36,13 @@ final class KafkaRequirements {
         OF_BROKERS.forEach(requirement -> check("broker " + id, requirement, actual));
     }
 
-    static void checkTopic(String name, Map<String, String> wanted, Config actual) {
-        new TreeMap<>(wanted).forEach((setting, value) -> {
-            if (!setting.equals("segment.bytes")) {
-                String otherwise = "saved writes could be lost or misplaced";
-                check("topic " + name, new Requirement(setting, value, otherwise), actual);
-            }
-        });
+    static String value(Config config, String setting) {
+        ConfigEntry entry = config.get(setting);
+        return entry == null || entry.value() == null ? "nothing" : entry.value();
     }
 
     private static void check(String owner, Requirement requirement, Config actual) {
-        ConfigEntry entry = actual.get(requirement.setting());
-        String value = entry == null || entry.value() == null ? "nothing" : entry.value();
+        String value = value(actual, requirement.setting());
         if (!requirement.accepts().test(value)) {
             throw new TarnException(
                     ErrorCode.INVALID,

@@ -1,90 +1,64 @@
 package dev.tarn.log;
 
+import static dev.tarn.log.KafkaTopics.future;
+
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ExistingKafka;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
-/** Asks an existing Kafka where its brokers are, and whether it meets the {@link KafkaRequirements}. */
-record KafkaSurvey(Admin admin, ExistingKafka kafka, List<String> regions, KafkaLayout layout) {
-    /** The ids of each region's brokers. Those that are down count, so that topics can be made without a region. */
-    CompletableFuture<List<List<Integer>>> brokersByRegion() {
-        return brokers()
-                .thenApply(brokers ->
-                        regions.stream().map(region -> idsIn(region, brokers)).toList());
+/** Asks Kafka where its brokers are, and whether they fit the cluster. */
+record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members members) {
+    CompletableFuture<Brokers> brokers() {
+        return registered().thenApply(nodes -> Brokers.of(members, existing, nodes));
     }
 
-    /** Checks the brokers that answer, and the topics that Tarn has made. */
-    CompletableFuture<Void> checkSettings() {
-        CompletableFuture<Void> brokers = brokers()
-                .thenCompose(all -> check(all.stream()
-                        .filter(broker -> !broker.isFenced() && regions.contains(regionOf(broker)))
-                        .map(broker -> new ConfigResource(ConfigResource.Type.BROKER, broker.idString()))
-                        .toList()));
-        return brokers.thenCompose(unused -> admin.listTopics().names().toCompletionStage())
-                .thenCompose(names -> check(names.stream()
-                        .filter(name -> layout.parse(name).isPresent())
-                        .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
-                        .toList()));
-    }
-
-    private CompletableFuture<Collection<Node>> brokers() {
-        return admin.describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
-                .nodes()
-                .toCompletionStage()
-                .toCompletableFuture();
-    }
-
-    private List<Integer> idsIn(String region, Collection<Node> brokers) {
-        List<Integer> ids = brokers.stream()
-                .filter(broker -> region.equals(regionOf(broker)))
-                .map(Node::id)
-                .sorted()
+    /** Fails with INVALID if one of an existing Kafka's brokers that answer misses the {@link KafkaRequirements}. */
+    CompletableFuture<Void> checkSettings(Brokers brokers) {
+        List<ConfigResource> resources = brokers.up().stream()
+                .filter(brokers::contains)
+                .map(id -> new ConfigResource(ConfigResource.Type.BROKER, id.toString()))
                 .toList();
-        if (ids.isEmpty()) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    "No Kafka broker is in region " + region + ". Set broker.rack on its brokers, or map their racks in"
-                            + " [kafka.racks]. The brokers' racks are "
-                            + brokers.stream().map(Node::rack).distinct().toList());
-        }
-        return ids;
-    }
-
-    private String regionOf(Node broker) {
-        return broker.hasRack() ? kafka.racks().getOrDefault(broker.rack(), "") : "";
-    }
-
-    private CompletableFuture<Void> check(List<ConfigResource> resources) {
-        Map<ConfigResource, KafkaFuture<Config>> configs =
-                admin.describeConfigs(resources).values();
-        return CompletableFuture.allOf(configs.entrySet().stream()
-                .map(entry -> check(entry.getKey(), entry.getValue()))
+        return CompletableFuture.allOf(admin.describeConfigs(resources).values().entrySet().stream()
+                .map(entry -> KafkaTopics.unless(TimeoutException.class, entry.getValue())
+                        .thenAccept(config -> config.ifPresent(answered ->
+                                KafkaRequirements.checkBroker(entry.getKey().name(), answered))))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<?> check(ConfigResource resource, KafkaFuture<Config> described) {
-        return described.toCompletionStage().toCompletableFuture().handle((config, failure) -> {
-            if (failure == null && resource.type() == ConfigResource.Type.BROKER) {
-                KafkaRequirements.checkBroker(resource.name(), config);
-            } else if (failure == null) {
-                Topic topic = layout.parse(resource.name()).orElseThrow();
-                KafkaRequirements.checkTopic(resource.name(), layout.topicSettings(topic), config);
-            } else if (!(failure instanceof TimeoutException || failure instanceof UnknownTopicOrPartitionException)) {
-                throw KafkaLogAdmin.translate(failure);
+    /** Fails with CONFLICT if the members leave out a log node that runs, or most of those that vote. */
+    CompletableFuture<Void> checkComplete() {
+        return registered().thenAcceptBoth(future(admin.describeMetadataQuorum().quorumInfo()), (nodes, quorum) -> {
+            Brokers listed = Brokers.of(members, null, nodes);
+            List<String> running = nodes.stream()
+                    .filter(node -> !node.isFenced() && !listed.contains(node.id()))
+                    .map(node -> node.host() + ":" + node.port() + " in " + node.rack())
+                    .toList();
+            long voters = quorum.voters().stream()
+                    .map(QuorumInfo.ReplicaState::replicaId)
+                    .filter(listed::contains)
+                    .count();
+            if (!running.isEmpty() || 2 * voters <= quorum.voters().size()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "The cluster file disagrees with the log: it has " + voters + " of its "
+                                + quorum.voters().size() + " voters, and lacks the log nodes at " + running);
             }
-            return resource;
         });
+    }
+
+    private CompletableFuture<Collection<Node>> registered() {
+        return future(admin.describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+                .nodes());
     }
 }

@@ -1,17 +1,35 @@
 package dev.tarn.log;
 
+import dev.tarn.proto.Members;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What controllers do to the log. No method blocks, and each may be repeated. Lists are per partition. */
 public interface LogAdmin extends AutoCloseable {
-    /** Gives each partition a copy in every region, those that are down included. */
-    CompletableFuture<Void> create(Topic topic, int partitions);
+    /** Puts copies where these members are from now on, whatever the cluster file says. */
+    default void follow(Members members) {}
+
+    /** Fails with CONFLICT if the log has nodes that these members leave out. */
+    default CompletableFuture<Void> checkMembers(Members members) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Gives each partition a copy in every region, those that are down included. Completes with its identity. */
+    CompletableFuture<Long> create(Topic topic, int partitions);
 
     /** The same, and the named region's copies lead while they are in sync. An unknown name has no effect. */
-    default CompletableFuture<Void> create(Topic topic, int partitions, String leadingRegion) {
+    default CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
         return create(topic, partitions);
+    }
+
+    /** Of whichever topic has the name. Empty only if it is certain that none has. */
+    CompletableFuture<Optional<TopicStatus>> describe(Topic topic);
+
+    /** Sets the topic's settings right, and starts to move a few of its misplaced copies. */
+    default CompletableFuture<Void> repair(Topic topic) {
+        return CompletableFuture.completedFuture(null);
     }
 
     CompletableFuture<Void> delete(Topic topic);

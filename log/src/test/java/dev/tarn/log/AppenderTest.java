@@ -30,7 +30,7 @@ class AppenderTest {
     @Test
     void aDeniedRetryMayFollowAnAttemptThatWasSaved() throws InterruptedException {
         try (Metrics metrics = new Metrics();
-                Appender appender = new Appender(Lane.LIVE, () -> producer, null)) {
+                Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
             Sensor retries = metrics.sensor("retries");
             retries.add(metrics.metricName("record-retry-total", "producer-metrics"), new CumulativeSum());
             metrics.metrics().forEach(producer::setMockMetrics);
@@ -58,15 +58,16 @@ class AppenderTest {
                         return new CompletableFuture<>();
                     }
                 };
-        try (Appender appender = new Appender(Lane.LIVE, () -> recovering, null)) {
-            assertThat(appender.append("topic", 0, new byte[1]).join().offset()).isEqualTo(7);
+        try (Appender appender = new Appender(Lane.LIVE, unused -> recovering, null)) {
+            assertThat(appender.append("topic", 0, 0, new byte[1]).join().offset())
+                    .isEqualTo(7);
         }
         assertThat(offers).hasValueLessThan(150);
     }
 
     private ErrorCode denied(Appender appender, Runnable meanwhile) throws InterruptedException {
         producer.clear();
-        CompletableFuture<?> append = appender.append("topic", 0, new byte[1]);
+        CompletableFuture<?> append = appender.append("topic", 0, 0, new byte[1]);
         while (producer.history().isEmpty()) {
             Thread.sleep(1);
         }

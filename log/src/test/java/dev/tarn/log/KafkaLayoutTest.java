@@ -30,7 +30,7 @@ class KafkaLayoutTest {
         Multiset<Integer> copies = HashMultiset.create();
         Multiset<Integer> leaders = HashMultiset.create();
         for (int partition = 0; partition < 720; partition++) {
-            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), Topic.stream(-77), partition, -1);
+            List<Integer> replicas = KafkaLayout.replicas(ids(layout), Topic.stream(-77), partition, -1);
             assertThat(replicas.stream().map(regions::get)).containsExactlyInAnyOrderElementsOf(REGIONS);
             copies.addAll(replicas);
             leaders.add(replicas.get(0));
@@ -52,8 +52,8 @@ class KafkaLayoutTest {
     @Test
     void aPushIsLedByAllBrokersOfItsOwnRegion() {
         KafkaLayout layout = layout("a", 4);
-        List<List<Integer>> ids = layout.brokerIdsByRegion();
-        int west = layout.regionsWithCopies().indexOf("west");
+        List<List<Integer>> ids = ids(layout);
+        int west = REGIONS.indexOf("west");
         Multiset<Integer> leaders = HashMultiset.create();
         for (int partition = 0; partition < 720; partition++) {
             List<Integer> replicas = KafkaLayout.replicas(ids, Topic.batch(5, 6), partition, west);
@@ -67,10 +67,19 @@ class KafkaLayoutTest {
         }
     }
 
+    private static List<List<Integer>> ids(KafkaLayout layout) {
+        return REGIONS.stream()
+                .map(region -> layout.brokers().stream()
+                        .filter(node -> node.region().equals(region))
+                        .map(KafkaLayout::brokerId)
+                        .toList())
+                .toList();
+    }
+
     private static Set<Set<Integer>> pairs(KafkaLayout layout, Topic topic) {
         Set<Set<Integer>> pairs = new HashSet<>();
         for (int partition = 0; partition < 720; partition++) {
-            List<Integer> replicas = KafkaLayout.replicas(layout.brokerIdsByRegion(), topic, partition, -1);
+            List<Integer> replicas = KafkaLayout.replicas(ids(layout), topic, partition, -1);
             pairs.addAll(Sets.combinations(Set.copyOf(replicas), 2));
         }
         return pairs;

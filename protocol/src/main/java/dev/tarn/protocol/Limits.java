@@ -21,6 +21,12 @@ public final class Limits {
     /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */
     public static final int REPLICAS = 21;
 
+    // Every node and client holds the control state, and these bound it.
+    public static final int DATASETS = 4096;
+    public static final int ALL_PARTITIONS = 4 * PARTITIONS;
+    public static final int ALL_SCHEMA_BYTES = 32 << 20;
+    public static final int SPEC_BYTES = 4096;
+
     public static final int NESTING_DEPTH = 64;
     public static final int TOKEN_CHARS = 256 << 10;
     /** One log record: the largest key and value, with room for framing. */

@@ -11,6 +11,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.get.GetReply;
@@ -28,7 +29,6 @@ import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -104,7 +104,7 @@ public final class ServerCore implements CallHandler {
                 resources,
                 control::state,
                 catalog,
-                Optional::empty,
+                control::logLost,
                 disk,
                 room,
                 inbound,
@@ -216,12 +216,14 @@ public final class ServerCore implements CallHandler {
                         .setAddress(node.address())
                         .setUp(true))
                 .setControlOffset(control.state().getNextOffset())
+                .setPosition(Lineage.position(control.state()))
                 .setFreeDiskBytes(room.freeBytes())
                 .setProcessId(resources.machine().processId())
                 .setReadP99Micros(lastReadP99Micros)
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .setStrained(strained);
         replicas.describe(report);
+        control.logLost().ifPresent(report::addTroubles);
         reporter.refusal().ifPresent(report::addTroubles);
         lastReport = report.build();
         return lastReport;

@@ -4,11 +4,13 @@ import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.log.TopicStatus;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.verify.history.Event;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +71,12 @@ final class LogLink implements Log, LogAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> create(Topic topic, int partitions) {
+    public CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
+        return administer(() -> log.memory().describe(topic));
+    }
+
+    @Override
+    public CompletableFuture<Long> create(Topic topic, int partitions) {
         return administer(() -> log.memory().create(topic, partitions));
     }
 

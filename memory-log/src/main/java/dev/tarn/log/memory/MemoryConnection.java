@@ -4,12 +4,14 @@ import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.log.TopicStatus;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +69,13 @@ public final class MemoryConnection implements Log, LogAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> create(Topic topic, int partitions) {
-        return change(() -> log.create(topic, partitions));
+    public CompletableFuture<Long> create(Topic topic, int partitions) {
+        return request(ErrorCode.UNAVAILABLE, () -> log.create(topic, partitions));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
+        return request(ErrorCode.UNAVAILABLE, () -> log.describe(topic));
     }
 
     @Override

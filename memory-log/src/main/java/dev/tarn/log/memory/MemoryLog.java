@@ -1,6 +1,7 @@
 package dev.tarn.log.memory;
 
 import dev.tarn.log.Topic;
+import dev.tarn.log.TopicStatus;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -9,15 +10,21 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** A whole log cluster in memory. Its state lives on one loop, where all of its futures complete. */
 public final class MemoryLog {
+    private static final Stored ABSENT = new Stored(0, List.of());
+
     private final Loop loop;
     private final LongSupplier wallClockMs;
-    private final Map<Topic, List<MemoryPartition>> topics = new LinkedHashMap<>();
+    private final Map<Topic, Stored> topics = new LinkedHashMap<>();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
+    private long made;
+
+    private record Stored(long identity, List<MemoryPartition> partitions) {}
 
     /** Stamps records with the loop's time. */
     public MemoryLog(Loop loop) {
@@ -42,16 +49,26 @@ public final class MemoryLog {
         });
     }
 
-    void create(Topic topic, int count) {
-        List<MemoryPartition> partitions = topics.computeIfAbsent(topic, unused -> new ArrayList<>());
-        while (partitions.size() < count) {
-            partitions.add(new MemoryPartition());
+    long create(Topic topic, int count) {
+        Stored stored = topics.computeIfAbsent(topic.withIdentity(0), unused -> new Stored(++made, new ArrayList<>()));
+        while (stored.partitions.size() < count) {
+            stored.partitions.add(new MemoryPartition());
         }
         wakeReaders();
+        return stored.identity;
     }
 
     void delete(Topic topic) {
-        topics.remove(topic);
+        topics.remove(topic.withIdentity(0));
+    }
+
+    Optional<TopicStatus> describe(Topic topic) {
+        return Optional.ofNullable(topics.get(topic.withIdentity(0)))
+                .map(stored -> new TopicStatus(stored.identity, stored.partitions.size(), Optional.empty(), false));
+    }
+
+    private Stored stored(Topic topic) {
+        return topics.getOrDefault(topic.withIdentity(0), ABSENT);
     }
 
     Set<Topic> topics() {
@@ -59,17 +76,20 @@ public final class MemoryLog {
     }
 
     boolean has(Topic topic, int partition) {
-        return partition < topics.getOrDefault(topic, List.of()).size();
+        return partition < stored(topic).partitions.size();
     }
 
     MemoryPartition partition(Topic topic, int partition) {
         if (!has(topic, partition)) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The log has no partition " + partition + " of " + topic);
         }
-        return topics.getOrDefault(topic, List.of()).get(partition);
+        return stored(topic).partitions.get(partition);
     }
 
     long append(Topic topic, int partition, byte[] value) {
+        if (topic.identity() != 0 && has(topic, partition) && stored(topic).identity != topic.identity()) {
+            throw new TarnException(ErrorCode.CORRUPT, "Another topic has taken the name of " + topic);
+        }
         long offset = partition(topic, partition).append(value, wallClockMs.getAsLong());
         wakeReaders();
         return offset;

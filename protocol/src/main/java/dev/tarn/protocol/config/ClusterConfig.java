@@ -58,6 +58,13 @@ public record ClusterConfig(
         return nodes(role).stream().filter(node -> node.region().equals(region)).toList();
     }
 
+    /** The members of Kafka's metadata quorum: each region's first log node. */
+    public List<NodeConfig> voters() {
+        return regions().stream()
+                .flatMap(region -> nodes(Role.LOG, region).stream().limit(1))
+                .toList();
+    }
+
     public NodeConfig node(String name) {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))

@@ -6,18 +6,26 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
+import dev.tarn.proto.Found;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import org.jspecify.annotations.Nullable;
 
 /** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
 public final class ControlFold {
-    /** The format of control records and of the state. */
-    public static final int FORMAT = 1;
+    /** The newest format of control records. Only {@link Found} and the snapshots after it are marked so. */
+    public static final int FORMAT = 2;
+
+    /** Of all other records, and of the state, which an older release can route by though it can't fold it. */
+    private static final int FIRST_FORMAT = 1;
 
     /** The state before the first record. */
     public static final ClusterState EMPTY =
-            ClusterState.newBuilder().setFormat(FORMAT).build();
+            ClusterState.newBuilder().setFormat(FIRST_FORMAT).build();
+
+    /** A record that changes nothing. */
+    public static final ControlRecord NO_CHANGE =
+            ControlRecord.newBuilder().setFormat(FIRST_FORMAT).build();
 
     /**
      * What a record did.
@@ -36,7 +44,7 @@ public final class ControlFold {
      * @throws TarnException NEWER_FORMAT if its format is newer than this release's
      */
     public static Outcome apply(ClusterState state, long offset, ControlRecord record) {
-        checkFormat(record.getFormat());
+        Formats.refuseNewer("The control state", record.getFormat(), FORMAT);
         if (offset < state.getNextOffset()) {
             return new Outcome(state, null, false);
         }
@@ -45,48 +53,54 @@ public final class ControlFold {
             switch (record.getChangeCase()) {
                 case COMMAND -> command(next, offset, record.getCommand());
                 case DECISION -> decision(next, offset, record.getDecision());
-                case CLAIM_REGION -> RegionRules.claim(next, record.getClaimRegion());
-                case SNAPSHOT, SNAPSHOT_PART, FOUND, CHANGE_NOT_SET -> {}
+                case CLAIM_REGION -> RegionRules.claim(next, offset, record.getClaimRegion());
+                case FOUND -> MemberRules.found(next, offset, record.getFound());
+                case SNAPSHOT, SNAPSHOT_PART, CHANGE_NOT_SET -> {}
             }
-        } catch (TarnException rejection) {
-            return new Outcome(state.toBuilder().setNextOffset(offset + 1).build(), rejection, record.hasCommand());
+        } catch (RuntimeException rejection) {
+            // Even a fault in a rule is the same on every node, and must not stop all that comes after the record.
+            return new Outcome(
+                    state.toBuilder().setNextOffset(offset + 1).build(),
+                    TarnException.from(rejection),
+                    record.hasCommand());
         }
         ClusterState after = next.build();
         return new Outcome(after, null, notable(state, after, record));
     }
 
     public static ControlRecord record(Command command) {
-        return ControlRecord.newBuilder().setFormat(FORMAT).setCommand(command).build();
+        return NO_CHANGE.toBuilder().setCommand(command).build();
     }
 
     public static ControlRecord record(Decision decision) {
-        return ControlRecord.newBuilder()
-                .setFormat(FORMAT)
-                .setDecision(decision)
-                .build();
+        return NO_CHANGE.toBuilder().setDecision(decision).build();
     }
 
     public static ControlRecord record(ClaimRegion claim) {
-        return ControlRecord.newBuilder()
-                .setFormat(FORMAT)
-                .setClaimRegion(claim)
-                .build();
+        return NO_CHANGE.toBuilder().setClaimRegion(claim).build();
     }
 
-    /** Refuses a record or a state that a newer release wrote. */
+    public static ControlRecord record(Found found) {
+        return ControlRecord.newBuilder().setFormat(FORMAT).setFound(found).build();
+    }
+
+    /** Refuses a state that a newer release wrote. */
     public static void checkFormat(int format) {
-        Formats.refuseNewer("The control state", format, FORMAT);
+        Formats.refuseNewer("The control state", format, FIRST_FORMAT);
     }
 
     private static void command(ClusterState.Builder state, long offset, Command command) {
+        if (States.upgraded(state) && !Preconditions.admit(state, offset, command)) {
+            return;
+        }
         switch (command.getActionCase()) {
             case CREATE_DATASET -> DatasetRules.create(state, offset, command);
             case DELETE_DATASET -> DatasetRules.delete(state, command);
             case DRAIN_REGION -> RegionRules.drainRegion(state, command.getDrainRegion());
             case DRAIN_SERVER -> RegionRules.drainServer(state, command.getDrainServer());
             case REMOVE_SERVER -> RegionRules.removeServer(state, command.getRemoveServer());
-            case SET_MEMBERS, ACTION_NOT_SET ->
-                throw Rejections.invalid("The command has no action that this release knows");
+            case SET_MEMBERS -> MemberRules.change(state, command.getSetMembers());
+            case ACTION_NOT_SET -> throw Rejections.invalid("The command has no action that this release knows");
             default -> state.putDatasets(command.getDataset(), changeDataset(state, offset, command));
         }
     }
@@ -107,6 +121,7 @@ public final class ControlFold {
             case ROLL_BACK_FROM -> VersionRules.rollBack(dataset, offset, command.getRollBackFrom());
             default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());
         }
+        TopicRules.identify(state, dataset, command.getBeginPush().getPushId(), command.getTopicId());
         return dataset.build();
     }
 
@@ -120,14 +135,14 @@ public final class ControlFold {
             case PLAN -> decision.getPlan().getPlacesList().forEach(place -> DatasetRules.place(state, region, place));
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
-            case AUDIT, ACTION_NOT_SET ->
-                throw Rejections.invalid("The decision has no action that this release knows");
+            case AUDIT -> TopicRules.audit(state, decision.getAudit());
+            case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }
     }
 
     private static boolean notable(ClusterState before, ClusterState after, ControlRecord record) {
         if (!record.getDecision().hasHeartbeat()) {
-            return record.hasCommand() || record.hasDecision() || record.hasClaimRegion();
+            return record.hasCommand() || record.hasDecision() || record.hasClaimRegion() || record.hasFound();
         }
         Decision decision = record.getDecision();
         return !before.getRegionsOrThrow(decision.getRegion()).getProgress().equals(decision.getHeartbeat())

@@ -52,6 +52,7 @@ final class DatasetRules {
         if (create.hasSchema()) {
             addSchema(dataset, create.getSchema(), 0);
         }
+        TopicRules.identify(state, dataset, id, command.getTopicId());
         state.putDatasets(name, dataset.build());
     }
 

@@ -13,13 +13,18 @@ import java.util.TreeSet;
 final class RegionRules {
     private RegionRules() {}
 
-    static void claim(ClusterState.Builder state, ClaimRegion claim) {
+    static void claim(ClusterState.Builder state, long offset, ClaimRegion claim) {
         Region region = state.getRegionsOrDefault(claim.getRegion(), Region.getDefaultInstance());
         if (claim.getTerm() != region.getTerm() + 1) {
             throw Rejections.conflict(region.getController() + " has claimed region " + claim.getRegion() + " first");
         }
-        for (String name : claim.getClusterRegionsList()) {
-            state.putRegions(name, state.getRegionsOrDefault(name, Region.getDefaultInstance()));
+        if (States.upgraded(state)) {
+            MemberRules.checkServing(state, claim.getRegion());
+            Lineage.addClaim(state, offset, claim.getNonce());
+        } else {
+            for (String name : claim.getClusterRegionsList()) {
+                state.putRegions(name, state.getRegionsOrDefault(name, Region.getDefaultInstance()));
+            }
         }
         state.putRegions(
                 claim.getRegion(),
@@ -58,6 +63,10 @@ final class RegionRules {
 
     static void updateServers(ClusterState.Builder state, String region, UpdateServers update) {
         for (Server server : update.getServersList()) {
+            if (States.upgraded(state)
+                    && States.refusal(state, region, server.getName()).isPresent()) {
+                continue;
+            }
             // Only a user's command drains or restores a server.
             boolean drained = state.getServersOrDefault(server.getName(), Server.getDefaultInstance())
                     .getDrained();
@@ -79,6 +88,10 @@ final class RegionRules {
     }
 
     static void drainServer(ClusterState.Builder state, SetDrained drain) {
+        if (!drain.getDrained() && States.removed(state, drain.getName())) {
+            MemberRules.readmit(state, drain.getName());
+            return;
+        }
         if (!state.containsServers(drain.getName())) {
             throw Rejections.notFound("There is no server named " + drain.getName());
         }
@@ -91,6 +104,9 @@ final class RegionRules {
     static void removeServer(ClusterState.Builder state, String name) {
         if (state.getServersOrDefault(name, Server.getDefaultInstance()).getUp()) {
             throw Rejections.conflict("Server " + name + " is running. Drain it and stop it, then remove it");
+        }
+        if (States.upgraded(state) && state.containsServers(name)) {
+            MemberRules.bar(state, name);
         }
         state.removeServers(name);
     }

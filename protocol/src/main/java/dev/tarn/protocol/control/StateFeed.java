@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.StateUpdate;
@@ -17,6 +18,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,6 +39,7 @@ public final class StateFeed {
     private static final int TAIL_RECORDS = 1024;
     private static final int TAIL_BYTES = 4 << 20;
     private static final int LONGEST_WAIT_MS = 10_000;
+    private static final int MOST_POLLS = 65_536;
 
     /** Large answers get half of a 1 Gbit/s link, or a crowd that starts at once would time out and ask again. */
     private static final int BYTES_PER_MS = 64 << 10;
@@ -52,6 +55,7 @@ public final class StateFeed {
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private final Deque<OffsetRecord> tail = new ArrayDeque<>();
     private volatile ClusterState state;
+    private volatile @Nullable String logLost;
     private long tailStart;
     private long tailBytes;
     private long notableOffset;
@@ -126,15 +130,40 @@ public final class StateFeed {
         return waiter.result;
     }
 
-    /** Answers once the caller lacks something of note, or its wait is over. Fails with OVERLOADED in a crowd. */
+    /**
+     * Answers once the caller lacks something of note, or its wait is over. Fails with OVERLOADED in a crowd, and with
+     * CONFLICT if the caller's state is of another {@link Lineage}.
+     */
     public CompletableFuture<Reply> answer(SyncState sync) {
         long arrivedMs = loop.nowMs();
         long from = sync.getNextOffset();
         Waiter waiter = new Waiter(unused -> notableOffset > from, new CompletableFuture<>());
-        CompletableFuture<Reply> reply = waiter.result.thenApply(unused -> reply(from, arrivedMs));
-        loop.execute(
-                () -> hold(waiter, Math.min(sync.getWaitMs(), LONGEST_WAIT_MS), () -> waiter.result.complete(state)));
+        CompletableFuture<Reply> reply = waiter.result.thenApply(unused -> reply(sync, arrivedMs));
+        loop.execute(() -> {
+            if (waiters.size() >= MOST_POLLS) {
+                waiter.result.completeExceptionally(busy());
+            } else {
+                hold(waiter, Math.min(sync.getWaitMs(), LONGEST_WAIT_MS), () -> waiter.result.complete(state));
+            }
+        });
         return reply;
+    }
+
+    /** Throws CONFLICT unless a state at that position shares this one's history. */
+    public void checkLineage(LogPosition other) {
+        Optional<String> conflict = Lineage.conflict(state, other);
+        if (conflict.isPresent()) {
+            throw new TarnException(ErrorCode.CONFLICT, "Two nodes' control states don't match: " + conflict.get());
+        }
+    }
+
+    /** Why the state won't move on, if its log is gone, or is no longer the log that it came from. */
+    public Optional<String> logLost() {
+        return Optional.ofNullable(logLost);
+    }
+
+    void setLogLost(@Nullable String reason) {
+        logLost = reason;
     }
 
     /** Folds in the next record. */
@@ -145,9 +174,7 @@ public final class StateFeed {
             if (record.hasCommand() || record.getDecision().hasActivate()) {
                 awaitedOffset = offset + 1;
             }
-            remember(
-                    offset,
-                    record.hasSnapshot() ? record.toBuilder().clearSnapshot().build() : record);
+            remember(offset, record.hasSnapshot() || record.hasSnapshotPart() ? ControlFold.NO_CHANGE : record);
             if (outcome.notable()) {
                 notableOffset = offset + 1;
             }
@@ -242,16 +269,29 @@ public final class StateFeed {
         return waiter.result.isDone();
     }
 
-    private Reply reply(long from, long arrivedMs) {
-        StateUpdate.Builder update =
-                StateUpdate.newBuilder().setNextOffset(state.getNextOffset()).setNotableOffset(notableOffset);
-        if (freshness.known()) {
-            update.setFreshMs(freshness.relativeTo(arrivedMs));
-        }
-        if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
-            Snapshot snapshot = snapshot();
-            update.setSnapshot(snapshot.bytes()).addAllRecords(recordsFrom(snapshot.nextOffset()));
+    private Reply reply(SyncState sync, long arrivedMs) {
+        checkLineage(sync.getPosition());
+        long from = sync.getNextOffset();
+        StateUpdate.Builder update = StateUpdate.newBuilder()
+                .setNextOffset(state.getNextOffset())
+                .setNotableOffset(notableOffset)
+                .setPosition(Lineage.position(state));
+        logLost().ifPresent(update::setLogLost);
+        if (States.upgraded(state) && !sync.hasPosition()) {
+            // It would fold the records by the rules of format 1. A client can route by a snapshot. A server gets no
+            // freshness, so it never takes a stream record of a newer format for a malformed one.
+            if (from < notableOffset) {
+                update.setSnapshot(snapshot(notableOffset).bytes());
+            }
         } else {
+            if (freshness.known()) {
+                update.setFreshMs(freshness.relativeTo(arrivedMs));
+            }
+            if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
+                Snapshot snapshot = snapshot(tailStart);
+                update.setSnapshot(snapshot.bytes());
+                from = snapshot.nextOffset();
+            }
             update.addAllRecords(recordsFrom(from));
         }
         Reply reply = Reply.newBuilder().setStateUpdate(update).build();
@@ -262,8 +302,8 @@ public final class StateFeed {
     }
 
     /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */
-    private Snapshot snapshot() {
-        if (recentSnapshot == null || recentSnapshot.nextOffset() < tailStart) {
+    private Snapshot snapshot(long oldestOffset) {
+        if (recentSnapshot == null || recentSnapshot.nextOffset() < oldestOffset) {
             return share(new Snapshot(Snapshots.encode(state), state.getNextOffset()));
         }
         return recentSnapshot;
@@ -293,8 +333,12 @@ public final class StateFeed {
     private void takeLink(int bytes) {
         long nowMs = loop.nowMs();
         if (linkBusyUntilMs > nowMs + BURST_MS) {
-            throw new TarnException(ErrorCode.OVERLOADED, "This node is busy sending the control state to others");
+            throw busy();
         }
         linkBusyUntilMs = Math.max(linkBusyUntilMs, nowMs) + bytes / BYTES_PER_MS;
+    }
+
+    private static TarnException busy() {
+        return new TarnException(ErrorCode.OVERLOADED, "This node is busy sending the control state to others");
     }
 }

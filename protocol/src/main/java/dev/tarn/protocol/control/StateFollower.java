@@ -25,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a copy of the control state by long-polling other nodes. The copy never goes backward.
+ * Keeps a copy of the control state by long-polling other nodes. The copy never goes backward, and never takes
+ * anything from a source of another {@link Lineage}.
  *
  * <p>It stays with one source until that fails or has gone stale, then takes the next, and now and then checks whether
  * a source that it prefers is back. Any thread may call.
@@ -125,6 +126,11 @@ public final class StateFollower implements AutoCloseable {
         }
     }
 
+    /** See {@link StateFeed#logLost}. Writes must be refused meanwhile. */
+    public Optional<String> logLost() {
+        return feed.logLost();
+    }
+
     /** Why the latest poll failed, if it did. */
     public Optional<TarnException> lastFailure() {
         return Optional.ofNullable(lastFailure);
@@ -200,7 +206,10 @@ public final class StateFollower implements AutoCloseable {
             loop.schedule(BUSY_RETRY_MS, this::poll);
             return;
         }
-        if (failure.code() != ErrorCode.UNAVAILABLE && lastFailure == null && !closed) {
+        if (failure.code() != ErrorCode.UNAVAILABLE
+                && lastFailure == null
+                && logLost().isEmpty()
+                && !closed) {
             LOG.warn("Can't follow the control state from {}: {}", asked, failure.getMessage());
         }
         lastFailure = failure;
@@ -243,6 +252,7 @@ public final class StateFollower implements AutoCloseable {
         Call call = Call.newBuilder()
                 .setSyncState(SyncState.newBuilder()
                         .setNextOffset(state().getNextOffset())
+                        .setPosition(Lineage.position(state()))
                         .setWaitMs(waitMs))
                 .build();
         return transport
@@ -254,10 +264,36 @@ public final class StateFollower implements AutoCloseable {
                             }
                             return apply(reply.getStateUpdate(), sentMs);
                         },
-                        loop);
+                        loop)
+                .whenComplete((fresh, failure) -> {
+                    if (failure != null && TarnException.from(failure).code() == ErrorCode.CONFLICT) {
+                        suspectLoss(TarnException.from(failure).getMessage());
+                    } else if (failure == null && fresh) {
+                        feed.setLogLost(null);
+                    }
+                });
+    }
+
+    /** While another source keeps this copy fresh, it is the one that says so which has gone astray. */
+    private void suspectLoss(String reason) {
+        if (loop.nowMs() - freshness().asOfMs() > STALE_MS) {
+            if (logLost().isEmpty() && state().getNextOffset() > 0 && !closed) {
+                LOG.error("The control state stays at offset {}. {}", state().getNextOffset(), reason);
+            }
+            feed.setLogLost(reason);
+        }
     }
 
     private boolean apply(StateUpdate update, long sentMs) {
+        if (update.hasPosition()) {
+            feed.checkLineage(update.getPosition());
+        } else if (States.upgraded(state())) {
+            // The source knows only format 1, and can't show where its state is from.
+            return false;
+        }
+        if (!update.getLogLost().isEmpty() && logLost().isEmpty()) {
+            suspectLoss(update.getLogLost());
+        }
         try {
             if (!update.getSnapshot().isEmpty()) {
                 feed.receive(update.getSnapshot());

@@ -56,6 +56,17 @@ public final class States {
         return state.getRemovedServersList().contains(server);
     }
 
+    /** Why a server of this name may not join the region. */
+    public static Optional<String> refusal(ClusterStateOrBuilder state, String region, String server) {
+        if (removed(state, server)) {
+            return Optional.of("Server " + server + " was removed from the cluster. To let it join again: tarn server"
+                    + " restore " + server);
+        }
+        return Optional.ofNullable(state.getServersMap().get(server))
+                .filter(known -> !known.getRegion().equals(region))
+                .map(known -> "The name " + server + " belongs to a server of region " + known.getRegion());
+    }
+
     /** Whether the region's heartbeats reach the control log. */
     public static boolean alive(ClusterStateOrBuilder state, String region) {
         Region known = state.getRegionsOrDefault(region, Region.getDefaultInstance());

@@ -1,0 +1,201 @@
+package dev.tarn.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
+import dev.tarn.log.TopicStatus;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Decision;
+import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.TopicAudit;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Goes round the topics, one dataset a tick, and checks that each is the one that was made for it, has its records,
+ * and has the copies and settings that Saved rests on. It repairs copies and settings, and records what it can't.
+ */
+final class Auditor {
+    private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+    private static final long SHORTEST_ROUND_MS = 2_000;
+    private static final int AUDITS_AT_ONCE = 16;
+
+    private final Term term;
+    private final Loop loop;
+    private final ControlLog log;
+    private final LogAdmin admin;
+    private final Counter repairs;
+    private final Queue<String> round = new ArrayDeque<>();
+
+    /** By dataset id: a fault counts once it is seen twice running, since a trim or a repair may be under way. */
+    private final Map<Long, LogFault.Kind> suspected = new HashMap<>();
+
+    private final Map<Topic, String> dangers = new HashMap<>();
+    private long nextRoundMs;
+    private int running;
+
+    private record Job(long datasetId) {}
+
+    /** What one topic showed: its identity, if it has the right one, and its fault, if it has any. */
+    private record Finding(long identity, LogFault fault) {}
+
+    Auditor(Term term, Loop loop, ControlLog log, LogAdmin admin, Counter repairs) {
+        this.term = term;
+        this.loop = loop;
+        this.log = log;
+        this.admin = admin;
+        this.repairs = repairs;
+        nextRoundMs = loop.nowMs();
+    }
+
+    void tick() {
+        ClusterState state = log.state();
+        if (!States.upgraded(state) || running >= AUDITS_AT_ONCE) {
+            return;
+        }
+        if (!round.isEmpty()) {
+            States.dataset(state, round.remove())
+                    .filter(dataset -> dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST)
+                    .ifPresent(dataset -> term.once(new Job(dataset.getId()), () -> audit(dataset)));
+        } else if (loop.nowMs() >= nextRoundMs) {
+            nextRoundMs = loop.nowMs() + SHORTEST_ROUND_MS;
+            round.addAll(state.getDatasetsMap().keySet());
+            suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
+            dangers.keySet()
+                    .removeIf(topic -> topic.datasetId() != 0
+                            && States.dataset(state, topic.datasetId()).isEmpty());
+            term.once(
+                    new Job(0),
+                    () -> admin.describe(Topic.CONTROL)
+                            .thenAcceptAsync(status -> status.ifPresent(found -> repair(Topic.CONTROL, found)), loop));
+        }
+    }
+
+    private CompletableFuture<?> audit(Dataset dataset) {
+        running++;
+        Map<Long, CompletableFuture<Finding>> findings = new HashMap<>();
+        findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList()));
+        for (Push push : States.neededPushes(dataset)) {
+            Topic batch = Topic.batch(dataset.getId(), push.getId()).withIdentity(push.getTopicId());
+            findings.put(push.getId(), check(batch, Collections.nCopies(dataset.getTrimCount(), 0L)));
+        }
+        return CompletableFuture.allOf(findings.values().toArray(CompletableFuture<?>[]::new))
+                .thenComposeAsync(_ -> conclude(dataset, findings), loop)
+                .whenCompleteAsync((_, _) -> running--, loop);
+    }
+
+    private CompletableFuture<Finding> check(Topic topic, List<Long> neededFrom) {
+        boolean stream = topic.kind() == Topic.Kind.STREAM;
+        String what = stream ? "Its stream" : "The log of its push " + Long.toHexString(topic.pushId());
+        return admin.describe(topic)
+                .thenComposeAsync(
+                        found -> {
+                            if (found.isEmpty()
+                                    || (topic.identity() != 0 && found.get().identity() != topic.identity())) {
+                                return completedFuture(new Finding(
+                                        0,
+                                        fault(
+                                                stream ? LogFault.Kind.STREAM_LOST : LogFault.Kind.RECORDS_MISSING,
+                                                what + " is gone: the topic was deleted"
+                                                        + (found.isEmpty() ? "" : ", and another has its name"))));
+                            }
+                            TopicStatus status = found.get();
+                            repair(topic, status);
+                            return stream && status.danger().isPresent()
+                                    ? completedFuture(new Finding(
+                                            status.identity(),
+                                            fault(
+                                                    LogFault.Kind.UNSAFE,
+                                                    status.danger().get())))
+                                    : checkStart(topic, neededFrom, what)
+                                            .thenApply(fault -> new Finding(status.identity(), fault));
+                        },
+                        loop);
+    }
+
+    /** A partition without a leader can't tell, and has other alerts. */
+    private CompletableFuture<LogFault> checkStart(Topic topic, List<Long> neededFrom, String what) {
+        return admin.startOffsets(topic, neededFrom.size())
+                .exceptionally(_ -> neededFrom)
+                .thenApply(starts -> IntStream.range(0, neededFrom.size())
+                        .filter(partition -> starts.get(partition) > neededFrom.get(partition))
+                        .mapToObj(partition -> fault(
+                                LogFault.Kind.RECORDS_MISSING,
+                                what + " has lost records from the start of partition " + partition
+                                        + ", as a retention would take them. Only the servers have them now"))
+                        .findFirst()
+                        .orElse(LogFault.getDefaultInstance()));
+    }
+
+    private static LogFault fault(LogFault.Kind kind, String message) {
+        return LogFault.newBuilder().setKind(kind).setMessage(message).build();
+    }
+
+    private void repair(Topic topic, TopicStatus status) {
+        Topic named = topic.withIdentity(0);
+        Optional<String> danger = status.danger();
+        if (danger.isEmpty()) {
+            dangers.remove(named);
+        } else if (!danger.get().equals(dangers.put(named, danger.get()))) {
+            LOG.warn("{}. Saved writes could be lost, so this controller sets it right", danger.get());
+            repairs.increment();
+        }
+        if (status.needsRepair()) {
+            term.once(
+                    named,
+                    () -> admin.repair(named).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            LOG.warn(
+                                    "Can't repair a topic: {}",
+                                    TarnException.from(failure).getMessage());
+                        }
+                    }));
+        }
+    }
+
+    private CompletableFuture<?> conclude(Dataset dataset, Map<Long, CompletableFuture<Finding>> findings) {
+        TopicAudit.Builder audit = TopicAudit.newBuilder().setDatasetId(dataset.getId());
+        List<LogFault> faults = new ArrayList<>();
+        findings.forEach((id, finding) -> {
+            long recorded = States.push(dataset, id).map(Push::getTopicId).orElse(dataset.getTopicId());
+            if (recorded == 0 && finding.join().identity() != 0) {
+                audit.putTopicIds(id, finding.join().identity());
+            }
+            faults.add(finding.join().fault());
+        });
+        LogFault worst = Collections.max(faults, (a, b) -> a.getKind().compareTo(b.getKind()));
+        boolean none = worst.getKind() == LogFault.Kind.KIND_UNSPECIFIED;
+        LogFault.Kind before =
+                none ? suspected.remove(dataset.getId()) : suspected.put(dataset.getId(), worst.getKind());
+        boolean sure = none || before == worst.getKind() || worst.getKind() == LogFault.Kind.STREAM_LOST;
+        LogFault fault = sure ? worst : dataset.getLogFault();
+        if (fault.equals(dataset.getLogFault()) && audit.getTopicIdsCount() == 0) {
+            return completedFuture(null);
+        }
+        if (fault.getKind() != LogFault.Kind.KIND_UNSPECIFIED) {
+            audit.setFault(fault);
+        }
+        return term.decide(Decision.newBuilder().setAudit(audit)).thenRun(() -> {
+            if (audit.hasFault()) {
+                LOG.error("Dataset {}: {}", dataset.getSpec().getName(), fault.getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tarn.controller;
+
+import dev.tarn.proto.CheckIn;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.States;
+import java.util.Optional;
+
+/** Whether a node that is starting belongs to the cluster. */
+final class CheckIns {
+    private CheckIns() {}
+
+    static Optional<String> refusal(ClusterState state, CheckIn node) {
+        if (!States.upgraded(state)) {
+            return Optional.empty();
+        }
+        return Memberships.refusal(state.getMembers(), node.getMembers())
+                .or(() -> node.hasServer() ? refusal(state, node.getServer()) : Optional.empty());
+    }
+
+    private static Optional<String> refusal(ClusterState state, Server server) {
+        if (!state.containsRegions(server.getRegion())) {
+            return Optional.of("Region " + server.getRegion() + " has no controllers, so a server can't join it");
+        }
+        Server known = state.getServersOrDefault(server.getName(), Server.getDefaultInstance());
+        if (known.getUp()
+                && States.alive(state, known.getRegion())
+                && !known.getAddress().equals(server.getAddress())) {
+            return Optional.of("A server named " + server.getName() + " is running at " + known.getAddress()
+                    + ". Stop it first, or give this one another name");
+        }
+        return States.refusal(state, server.getRegion(), server.getName());
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tarn.controller;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Members;
+import dev.tarn.proto.Region;
+import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.proto.UpgradeVote;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.States;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a cluster from format 1 to format 2. Each region's controller votes once all of its servers know format 2, and
+ * names the members that its file gives. When all regions vote alike, the log gets its identity and those members.
+ */
+final class Upgrade {
+    private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
+
+    /** A server that is down for longer holds nothing up. If it returns unchanged, its state is never current. */
+    private static final long PATIENCE_MS = 30_000;
+
+    private final Term term;
+    private final ControlLog log;
+    private final long startedMs;
+    private final Set<String> newServers = new HashSet<>();
+    private final Map<String, Long> oldServersHeardMs = new HashMap<>();
+    private String lastObstacle = "";
+
+    Upgrade(Term term, ControlLog log, long nowMs) {
+        this.term = term;
+        this.log = log;
+        startedMs = nowMs;
+    }
+
+    void take(ServerReport report, long nowMs) {
+        if (States.upgraded(log.state())) {
+            return;
+        }
+        String name = report.getServer().getName();
+        if (report.hasPosition()) {
+            newServers.add(name);
+        } else {
+            newServers.remove(name);
+            oldServersHeardMs.put(name, nowMs);
+        }
+    }
+
+    void vote(RegionProgress.Builder progress, long nowMs) {
+        progress.clearUpgrade();
+        if (!States.upgraded(log.state())
+                && States.servers(log.state(), term.region()).stream().noneMatch(server -> holdsUp(server, nowMs))) {
+            progress.setUpgrade(UpgradeVote.newBuilder().setTerm(term.number()).setMembers(log.membersInFile()));
+        }
+    }
+
+    private boolean holdsUp(Server server, long nowMs) {
+        long silentMs = nowMs - oldServersHeardMs.getOrDefault(server.getName(), startedMs);
+        return !newServers.contains(server.getName()) && (server.getUp() || silentMs < PATIENCE_MS);
+    }
+
+    void tick() {
+        ClusterState state = log.state();
+        if (States.upgraded(state) || !everyRegionVotes(state)) {
+            return;
+        }
+        Optional<String> disagreement = disagreement(state);
+        if (disagreement.isPresent()) {
+            report(disagreement.get());
+            return;
+        }
+        term.once(
+                "upgrade",
+                () -> log.adopt().whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        LOG.info("Every controller and server knows format 2, so the cluster has gone on to it");
+                    } else {
+                        report(TarnException.from(failure).getMessage());
+                    }
+                }));
+    }
+
+    /** The state may still name a region that was taken out of the file. */
+    private boolean everyRegionVotes(ClusterState state) {
+        return log.membersInFile().getServingRegionsList().stream()
+                .map(name -> state.getRegionsOrDefault(name, Region.getDefaultInstance()))
+                .allMatch(region -> region.getTerm() > 0
+                        && region.getProgress().getUpgrade().getTerm() == region.getTerm());
+    }
+
+    private Optional<String> disagreement(ClusterState state) {
+        Members ours = log.membersInFile();
+        for (Map.Entry<String, Region> region : state.getRegionsMap().entrySet()) {
+            String name = region.getKey();
+            if (ours.getServingRegionsList().contains(name)) {
+                Optional<String> difference = Memberships.difference(
+                        ours, region.getValue().getProgress().getUpgrade().getMembers());
+                if (difference.isPresent()) {
+                    return Optional.of(
+                            "The cluster file of " + region.getValue().getController() + " " + difference.get());
+                }
+            } else if (States.alive(state, name) || 2 * ours.getServingRegionsCount() <= state.getRegionsCount()) {
+                return Optional.of("This controller's cluster file lacks region " + name);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void report(String obstacle) {
+        if (!obstacle.equals(lastObstacle)) {
+            LOG.warn("The cluster stays in format 1. {}", obstacle);
+        }
+        lastObstacle = obstacle;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tarn.log;
+
+import dev.tarn.proto.LogNode;
+import dev.tarn.proto.Members;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ExistingKafka;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The brokers that may hold the log's copies, at one moment.
+ *
+ * @param idsByRegion in the order of {@code regions}; those that are down count, so that topics can be made without a
+ *     region
+ */
+record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Integer> up) {
+    /** With copies in so many regions, a majority is left when one is lost. */
+    private static final int SAFE_REGIONS = 3;
+
+    /** Log nodes come from the members, and an existing Kafka's brokers from their racks. */
+    static Brokers of(Members members, @Nullable ExistingKafka existing, Collection<Node> registered) {
+        List<String> regions = members.getLogRegionsList();
+        return new Brokers(
+                regions,
+                regions.stream()
+                        .map(region ->
+                                existing == null ? logNodes(members, region) : inRacks(existing, region, registered))
+                        .toList(),
+                registered.stream()
+                        .filter(broker -> !broker.isFenced())
+                        .map(Node::id)
+                        .collect(Collectors.toSet()));
+    }
+
+    private static List<Integer> logNodes(Members members, String region) {
+        return members.getLogNodesList().stream()
+                .filter(node -> node.getRegion().equals(region))
+                .map(LogNode::getName)
+                .map(KafkaLayout::brokerId)
+                .toList();
+    }
+
+    private static List<Integer> inRacks(ExistingKafka kafka, String region, Collection<Node> brokers) {
+        List<Integer> ids = brokers.stream()
+                .filter(broker ->
+                        broker.hasRack() && region.equals(kafka.racks().get(broker.rack())))
+                .map(Node::id)
+                .sorted()
+                .toList();
+        if (ids.isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "No Kafka broker is in region " + region + ". Set broker.rack on its brokers, or map their racks in"
+                            + " [kafka.racks]. The brokers' racks are "
+                            + brokers.stream().map(Node::rack).distinct().toList());
+        }
+        return ids;
+    }
+
+    boolean contains(int id) {
+        return idsByRegion.stream().anyMatch(ids -> ids.contains(id));
+    }
+
+    /** Where a new partition goes: one broker of each region, and one that is up if the region has any. */
+    List<Integer> place(Topic topic, int partition, String leadingRegion) {
+        List<List<Integer>> candidates = idsByRegion.stream()
+                .map(ids -> Collections.disjoint(ids, up)
+                        ? ids
+                        : ids.stream().filter(up::contains).toList())
+                .toList();
+        return KafkaLayout.replicas(candidates, topic, partition, regions.indexOf(leadingRegion));
+    }
+
+    List<String> regionsWithout(List<Integer> replicas) {
+        return IntStream.range(0, regions.size())
+                .filter(region -> Collections.disjoint(idsByRegion.get(region), replicas))
+                .mapToObj(regions::get)
+                .toList();
+    }
+
+    boolean safe(List<Integer> replicas) {
+        return regions.size() - regionsWithout(replicas).size() >= Math.min(SAFE_REGIONS, regions.size());
+    }
+
+    /** Keeps each copy that is on a member, in its order, and adds one for each region that has none. */
+    List<Integer> repair(Topic topic, int partition, List<Integer> replicas) {
+        List<Integer> repaired =
+                new ArrayList<>(replicas.stream().filter(this::contains).toList());
+        List<Integer> fresh = place(topic, partition, "");
+        for (List<Integer> ids : idsByRegion) {
+            if (Collections.disjoint(ids, repaired)) {
+                fresh.stream().filter(ids::contains).forEach(repaired::add);
+            }
+        }
+        return repaired;
+    }
+}

@@ -1,0 +1,213 @@
+package dev.tarn.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Lists;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Makes topics with the copies and settings that Saved rests on, checks that they still have them, and repairs them. */
+record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
+    /** Kafka refuses to create more than 10,000 in one request. */
+    private static final int PARTITIONS_PER_REQUEST = 4096;
+
+    /** Of the whole log. They are copied through the same connections as live writes. */
+    private static final int MOVES_AT_ONCE = 4;
+
+    CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
+        List<List<Integer>> steps =
+                Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
+        String name = layout.name(topic);
+        CompletableFuture<Long> identity = unless(
+                        TopicExistsException.class,
+                        admin.createTopics(List.of(request(topic, steps.get(0), leadingRegion)))
+                                .topicId(name))
+                .thenCompose(made -> made.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> description(topic).thenApply(TopicDescription::topicId)))
+                .thenApply(TopicIdentities::of);
+        for (List<Integer> step : steps.subList(1, steps.size())) {
+            NewPartitions more = NewPartitions.increaseTo(
+                    step.get(0) + step.size(),
+                    step.stream()
+                            .map(partition -> brokers.place(topic, partition, leadingRegion))
+                            .toList());
+            identity = identity.thenCompose(id -> unless(
+                            InvalidPartitionsException.class,
+                            admin.createPartitions(Map.of(name, more)).all())
+                    .thenApply(grown -> id));
+        }
+        return identity;
+    }
+
+    private NewTopic request(Topic topic, List<Integer> partitions, String leadingRegion) {
+        Map<Integer, List<Integer>> assignment = partitions.stream()
+                .collect(Collectors.toMap(
+                        partition -> partition, partition -> brokers.place(topic, partition, leadingRegion)));
+        return new NewTopic(layout.name(topic), assignment).configs(settings(topic));
+    }
+
+    CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
+        String name = layout.name(topic);
+        return unless(
+                        UnknownTopicOrPartitionException.class,
+                        admin.describeTopics(List.of(name)).allTopicNames())
+                .thenCompose(found -> found.isEmpty()
+                        ? confirmAbsent(topic)
+                        : config(topic)
+                                .thenApply(config -> Optional.of(status(
+                                        topic,
+                                        Objects.requireNonNull(found.get().get(name)),
+                                        config))));
+    }
+
+    /** A broker's metadata may be behind. Only Kafka's controller knows, and it tells one who asks to make the topic. */
+    private CompletableFuture<Optional<TopicStatus>> confirmAbsent(Topic topic) {
+        NewTopic rehearsal = new NewTopic(layout.name(topic), 1, (short) 1);
+        return unless(
+                        TopicExistsException.class,
+                        admin.createTopics(List.of(rehearsal), new CreateTopicsOptions().validateOnly(true))
+                                .all()
+                                .thenApply(valid -> true))
+                .thenApply(absent -> {
+                    if (absent.isEmpty()) {
+                        throw new TarnException(ErrorCode.UNAVAILABLE, "A broker has not heard of " + rehearsal.name());
+                    }
+                    return Optional.empty();
+                });
+    }
+
+    private TopicStatus status(Topic topic, TopicDescription found, Config config) {
+        Optional<String> danger = found.partitions().stream()
+                .filter(partition -> !brokers.safe(replicas(partition)))
+                .findFirst()
+                .map(partition -> "Partition " + partition.partition() + " of Kafka's topic " + found.name()
+                        + " has no copy in " + String.join(" or ", brokers.regionsWithout(replicas(partition))))
+                .or(() -> wrongSettings(topic, config).stream()
+                        .findFirst()
+                        .map(wanted -> "Kafka's topic " + found.name() + " has " + wanted.name() + "="
+                                + KafkaRequirements.value(config, wanted.name()) + " in place of " + wanted.value()));
+        return new TopicStatus(
+                TopicIdentities.of(found.topicId()),
+                found.partitions().size(),
+                danger,
+                !moves(topic, found).isEmpty());
+    }
+
+    CompletableFuture<Void> repair(Topic topic) {
+        return CompletableFuture.allOf(repairSettings(topic), repairCopies(topic));
+    }
+
+    private CompletableFuture<Void> repairSettings(Topic topic) {
+        return config(topic).thenCompose(config -> {
+            List<AlterConfigOp> changes = wrongSettings(topic, config).stream()
+                    .map(wanted -> new AlterConfigOp(wanted, AlterConfigOp.OpType.SET))
+                    .toList();
+            return changes.isEmpty()
+                    ? completedFuture(null)
+                    : future(admin.incrementalAlterConfigs(Map.of(resource(topic), changes))
+                            .all());
+        });
+    }
+
+    private CompletableFuture<Void> repairCopies(Topic topic) {
+        return description(topic)
+                .thenCompose(found -> future(admin.listPartitionReassignments().reassignments())
+                        .thenCompose(running -> {
+                            long ours = running.keySet().stream()
+                                    .filter(partition ->
+                                            layout.parse(partition.topic()).isPresent())
+                                    .count();
+                            Map<TopicPartition, Optional<NewPartitionReassignment>> next = new HashMap<>();
+                            moves(topic, found).forEach((partition, replicas) -> {
+                                if (ours + next.size() < MOVES_AT_ONCE && !running.containsKey(partition)) {
+                                    next.put(partition, Optional.of(new NewPartitionReassignment(replicas)));
+                                }
+                            });
+                            return future(
+                                    admin.alterPartitionReassignments(next).all());
+                        }));
+    }
+
+    private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
+        Map<TopicPartition, List<Integer>> moves = new HashMap<>();
+        for (TopicPartitionInfo partition : found.partitions()) {
+            List<Integer> repaired = brokers.repair(topic, partition.partition(), replicas(partition));
+            if (!repaired.equals(replicas(partition))) {
+                moves.put(new TopicPartition(found.name(), partition.partition()), repaired);
+            }
+        }
+        return moves;
+    }
+
+    private static List<Integer> replicas(TopicPartitionInfo partition) {
+        return partition.replicas().stream().map(Node::id).toList();
+    }
+
+    private Map<String, String> settings(Topic topic) {
+        return KafkaLayout.topicSettings(topic, brokers.regions().size());
+    }
+
+    /** With the values that they should have. */
+    private List<ConfigEntry> wrongSettings(Topic topic, Config actual) {
+        return settings(topic).entrySet().stream()
+                .filter(wanted -> !wanted.getKey().equals("segment.bytes"))
+                .filter(wanted -> !wanted.getValue().equals(KafkaRequirements.value(actual, wanted.getKey())))
+                .sorted(Map.Entry.comparingByKey())
+                .map(wanted -> new ConfigEntry(wanted.getKey(), wanted.getValue()))
+                .toList();
+    }
+
+    private CompletableFuture<TopicDescription> description(Topic topic) {
+        return future(admin.describeTopics(List.of(layout.name(topic))).allTopicNames())
+                .thenApply(found -> found.values().iterator().next());
+    }
+
+    private CompletableFuture<Config> config(Topic topic) {
+        return future(admin.describeConfigs(List.of(resource(topic))).all())
+                .thenApply(found -> found.values().iterator().next());
+    }
+
+    private ConfigResource resource(Topic topic) {
+        return new ConfigResource(ConfigResource.Type.TOPIC, layout.name(topic));
+    }
+
+    /** Empty if Kafka answers with the expected error, or with nothing. */
+    static <T> CompletableFuture<Optional<T>> unless(Class<? extends Exception> expected, KafkaFuture<T> answer) {
+        return future(answer).thenApply(Optional::ofNullable).exceptionally(failure -> {
+            TarnException known = KafkaLogAdmin.translate(failure);
+            if (expected.isInstance(known.getCause())) {
+                return Optional.empty();
+            }
+            throw known;
+        });
+    }
+
+    static <T> CompletableFuture<T> future(KafkaFuture<T> answer) {
+        return answer.toCompletionStage().toCompletableFuture();
+    }
+}

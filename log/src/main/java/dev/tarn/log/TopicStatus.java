@@ -1,0 +1,16 @@
+package dev.tarn.log;
+
+import java.util.Optional;
+
+/**
+ * A topic as the log has it.
+ *
+ * @param identity see {@link Topic#identity}
+ * @param danger why a write that it acknowledges might not be saved
+ * @param misplaced whether its copies are not where the cluster's members say
+ */
+public record TopicStatus(long identity, int partitions, Optional<String> danger, boolean misplaced) {
+    public boolean needsRepair() {
+        return danger.isPresent() || misplaced;
+    }
+}

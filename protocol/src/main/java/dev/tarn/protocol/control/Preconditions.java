@@ -1,0 +1,69 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.Change;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import java.util.Optional;
+
+/**
+ * The fold's rules for a command that comes late, as from a controller that was paused while it held it. Its sender may
+ * have gone to another controller since, and then have asked for the opposite.
+ */
+final class Preconditions {
+    private static final int CHANGES_KEPT = 256;
+
+    private Preconditions() {}
+
+    /** Throws if the command is out of date. Returns false if it has been carried out before. */
+    static boolean admit(ClusterState.Builder state, long offset, Command command) {
+        if (command.getTerm() != 0) {
+            RegionRules.checkTerm(state, command.getTermRegion(), command.getTerm());
+        }
+        Lineage.conflict(state, command.getSeen()).ifPresent(conflict -> {
+            throw Rejections.conflict("The sender's control state is not the cluster's: " + conflict);
+        });
+        Optional<String> target = target(command);
+        if (target.isEmpty()) {
+            return true;
+        }
+        if (command.getId() != 0
+                && state.getChangesList().stream().anyMatch(change -> change.getCommandId() == command.getId())) {
+            return false;
+        }
+        if (command.hasSeen()
+                && changedSince(state, target.get(), command.getSeen().getNextOffset())) {
+            throw Rejections.conflict("Another command may have changed " + target.get()
+                    + " since this one was sent, so it was not carried out. Look at the state, and send it again");
+        }
+        state.addChanges(
+                Change.newBuilder().setTarget(target.get()).setOffset(offset).setCommandId(command.getId()));
+        if (state.getChangesCount() > CHANGES_KEPT) {
+            state.removeChanges(0);
+        }
+        return true;
+    }
+
+    private static boolean changedSince(ClusterState.Builder state, String target, long seenOffset) {
+        boolean forgotten =
+                state.getChangesCount() == CHANGES_KEPT && state.getChanges(0).getOffset() > seenOffset;
+        return forgotten
+                || state.getChangesList().stream()
+                        .anyMatch(change -> change.getOffset() >= seenOffset
+                                && change.getTarget().equals(target));
+    }
+
+    /** Empty for a command that no other can undo, or that names a random id that is used once. */
+    private static Optional<String> target(Command command) {
+        return Optional.ofNullable(
+                switch (command.getActionCase()) {
+                    case DRAIN_REGION -> "region " + command.getDrainRegion().getName();
+                    case DRAIN_SERVER -> "server " + command.getDrainServer().getName();
+                    case REMOVE_SERVER -> "server " + command.getRemoveServer();
+                    case SET_MEMBERS -> "the members";
+                    case SET_QUOTA -> "the quota of " + command.getDataset();
+                    case SET_REPLICAS -> "the replicas of " + command.getDataset();
+                    case ROLL_BACK_FROM -> "the version of " + command.getDataset();
+                    default -> null;
+                });
+    }
+}

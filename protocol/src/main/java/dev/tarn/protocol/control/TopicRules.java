@@ -1,0 +1,40 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogFault;
+import dev.tarn.proto.TopicAudit;
+
+/** The fold's rules for what is known of a dataset's topics. */
+final class TopicRules {
+    private TopicRules() {}
+
+    /** Ties the dataset, or its push, of this id to a topic. It stays tied to the first. */
+    static void identify(ClusterState.Builder state, Dataset.Builder dataset, long id, long topicId) {
+        if (!States.upgraded(state) || topicId == 0) {
+            return;
+        }
+        if (id == dataset.getId() && dataset.getTopicId() == 0) {
+            dataset.setTopicId(topicId);
+        }
+        States.push(dataset, id)
+                .filter(push -> push.getTopicId() == 0)
+                .ifPresent(push -> PushRules.replace(dataset, push.toBuilder().setTopicId(topicId)));
+    }
+
+    static void audit(ClusterState.Builder state, TopicAudit audit) {
+        States.requireUpgraded(state, "An audit");
+        Dataset.Builder dataset = States.dataset(state, audit.getDatasetId())
+                .orElseThrow(() -> Rejections.notFound("The dataset has been deleted"))
+                .toBuilder();
+        if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+            return;
+        }
+        audit.getTopicIdsMap().forEach((id, topicId) -> identify(state, dataset, id, topicId));
+        dataset.clearLogFault();
+        if (audit.hasFault()) {
+            dataset.setLogFault(audit.getFault());
+        }
+        state.putDatasets(dataset.getSpec().getName(), dataset.build());
+    }
+}
