@@ -65,7 +65,12 @@ public final class TestCluster implements AutoCloseable {
     public static TestCluster createSecure(int serversPerRegion) {
         TestCluster plain = create(serversPerRegion);
         plain.tarn("security", "init");
-        return new TestCluster(plain.dir);
+        return plain.reopen();
+    }
+
+    /** The same cluster, after its file has changed. */
+    public TestCluster reopen() {
+        return new TestCluster(dir);
     }
 
     /** As {@link #create(int)}, with a chance to change the cluster file. */
