@@ -7,8 +7,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.client.DatasetStatus;
 import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.status.Overview;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +34,16 @@ final class StatusCommand extends Subcommand {
             if (name == null) {
                 showOverview(await(Overview.gather(client)).toJson());
             } else {
-                showDataset(name, await(client.admin().status(name)));
+                DatasetStatus status = await(client.admin().status(name));
+                showDataset(
+                        name,
+                        status,
+                        WriteRefusals.of(client.admin().state(), name).map(TarnException::getMessage));
             }
         }
     }
 
-    private void showDataset(String dataset, DatasetStatus status) {
+    private void showDataset(String dataset, DatasetStatus status, Optional<String> refusal) {
         Listing replicas = new Listing("replicas", "partition", "region", "leader", "replicas");
         for (DatasetStatus.Partition partition : status.partitions()) {
             partition.regions().forEach((region, line) -> {
@@ -48,9 +55,12 @@ final class StatusCommand extends Subcommand {
                 replicas.add(row);
             });
         }
+        ObjectNode document = new ObjectMapper().valueToTree(status);
+        refusal.ifPresent(cause -> document.put("writes_refused", cause));
         print(
-                new ObjectMapper().valueToTree(status),
-                dataset + " is at version " + status.version() + ".\n\n" + replicas);
+                document,
+                dataset + " is at version " + status.version() + "."
+                        + refusal.map(cause -> "\n" + cause).orElse("") + "\n\n" + replicas);
     }
 
     private void showOverview(JsonNode overview) {
@@ -72,6 +82,10 @@ final class StatusCommand extends Subcommand {
                         .addAll(overview.path("pushes")),
                 new Listing("rebuilds", "server", "dataset", "partition", "bytes", "expected_bytes")
                         .addAll(overview.path("rebuilds")),
+                new Listing("troubles", "server", "dataset", "partition", "halted", "cause")
+                        .addAll(overview.path("troubles")),
+                new Listing("refusals", "name", "writes_refused")
+                        .addAll(overview.path("datasets").findParents("writes_refused")),
                 new Listing("nodes", "name", "role", "state").addAll(troubledNodes(regions)));
         print(
                 overview,

@@ -12,6 +12,7 @@ import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -153,12 +154,16 @@ final class Writer {
 
     private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, IntConsumer ended) {
         Topic topic = Topic.stream(writes.dataset);
+        TarnException refusal = WriteRefusals.of(
+                        control.state(), writes.dataset.getSpec().getName())
+                .orElse(null);
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
             int index = i;
-            CompletableFuture<Long> saved =
-                    append(topic, writes, i).whenComplete((offset, failure) -> ended.accept(index));
+            CompletableFuture<Long> appended =
+                    refusal == null ? append(topic, writes, i) : CompletableFuture.failedFuture(refusal);
+            CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
             CompletableFuture<?> done = session == null
                     ? saved
                     : saved.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));

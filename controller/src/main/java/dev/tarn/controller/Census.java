@@ -13,18 +13,24 @@ import dev.tarn.proto.RegionSample;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.ServerVitals;
+import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Sums up the servers' reports for people and metrics. It runs at a fixed pace, so onlookers cost servers nothing. */
 final class Census {
     private static final long PERIOD_MS = 2_000;
     private static final int SAMPLES = 300;
     private static final int LISTED_REBUILDS = 10;
+    private static final int LISTED_TROUBLES = 20;
 
     private final String region;
     private final Membership membership;
@@ -57,7 +63,34 @@ final class Census {
                 count(dataset, partition, report);
             }
         }
+        addTroubles(state, nowMs, report);
         latest = report.build();
+    }
+
+    private void addTroubles(ClusterState state, long nowMs, RegionReport.Builder report) {
+        Map<Long, String> names = new HashMap<>();
+        state.getDatasetsMap().forEach((name, dataset) -> names.put(dataset.getId(), name));
+        List<Trouble> troubles = new ArrayList<>();
+        membership.reports().forEach(server -> {
+            String name = server.getServer().getName();
+            Stream<String> namesake = membership.namesake(name, nowMs).stream()
+                    .map(address -> "A second server, at " + address + ", has the same name and is refused");
+            Stream.concat(namesake, server.getTroublesList().stream())
+                    .forEach(cause -> troubles.add(
+                            Trouble.newBuilder().setServer(name).setCause(cause).build()));
+            server.getReplicasList().stream()
+                    .filter(replica -> !replica.getTrouble().isEmpty())
+                    .forEach(replica -> troubles.add(Trouble.newBuilder()
+                            .setServer(name)
+                            .setDataset(names.getOrDefault(replica.getDatasetId(), ""))
+                            .setPartition(replica.getPartition())
+                            .setHalted(replica.getHalted())
+                            .setCause(replica.getTrouble())
+                            .build()));
+        });
+        troubles.sort(
+                Comparator.comparing((Trouble trouble) -> !trouble.getHalted()).thenComparing(Trouble::getDataset));
+        report.setTroubleCount(troubles.size()).addAllTroubles(Iterables.limit(troubles, LISTED_TROUBLES));
     }
 
     private static ServerVitals vitals(ServerReport report) {
@@ -104,7 +137,8 @@ final class Census {
             report.setEndangeredPartitions(report.getEndangeredPartitions() + 1);
         }
         live.forEach((server, replica) -> {
-            if (!replica.getServing() || placement.getJoiningList().contains(server)) {
+            if (!replica.getHalted()
+                    && (!replica.getServing() || placement.getJoiningList().contains(server))) {
                 addRebuild(
                         Rebuild.newBuilder()
                                 .setDataset(dataset.getSpec().getName())

@@ -43,6 +43,8 @@ record ControllerMeters(Controller controller, String region, MeterRegistry mete
         gauge("rebuilds", () -> controller.report().getRebuildCount());
         gauge("partitions.unserved", () -> controller.report().getUnservedPartitions());
         gauge("partitions.endangered", () -> controller.report().getEndangeredPartitions());
+        gauge("troubles", () -> controller.report().getTroubleCount());
+        gauge("datasets.outgrown", () -> recorded().getProgress().getOutgrownCount());
     }
 
     private Region recorded() {

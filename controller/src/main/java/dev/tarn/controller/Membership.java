@@ -5,6 +5,8 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Which of a region's servers are up, and what they hold, by their own reports. */
 final class Membership {
     private static final long DOWN_AFTER_MS = 2_000;
+    /** Less than that, so that a server which restarts at once is not found down for it. */
+    private static final long NAME_HELD_MS = 1_200;
+
     private static final long GONE_AFTER_MS = 30_000;
     private static final long CALM_AFTER_MS = 5_000;
 
@@ -45,6 +51,8 @@ final class Membership {
 
         long heardMs = Freshness.NEVER;
         long strainedMs = Freshness.NEVER;
+        String namesake = "";
+        long namesakeMs = Freshness.NEVER;
         Host.Status status = Host.Status.UP;
         long drainedSinceMs = Freshness.NEVER;
         /** Drained for longer than a restart takes, so that its replicas should move. */
@@ -84,12 +92,41 @@ final class Membership {
         return member;
     }
 
+    /** Throws CONFLICT if another live process has the name. The first keeps it for as long as it reports. */
+    void refuseNamesake(ServerReport report, long nowMs) {
+        Server server = report.getServer();
+        Member member = members.get(server.getName());
+        if (member == null
+                || member.status != Host.Status.UP
+                || nowMs - (member.report == null ? watchingSinceMs : member.heardMs) > NAME_HELD_MS) {
+            return;
+        }
+        String address = describe(member).getAddress();
+        if (!address.equals(server.getAddress())
+                || (member.report != null && member.report.getProcessId() != report.getProcessId())) {
+            member.namesake = server.getAddress();
+            member.namesakeMs = nowMs;
+            throw new TarnException(
+                    ErrorCode.CONFLICT, "Another server named " + server.getName() + " is running, at " + address);
+        }
+    }
+
+    /** The address of a second process that reports under the server's name. */
+    Optional<String> namesake(String server, long nowMs) {
+        return Optional.ofNullable(members.get(server))
+                .filter(member -> nowMs - member.namesakeMs <= DOWN_AFTER_MS)
+                .map(member -> member.namesake);
+    }
+
     /** Returns whether the report bears on placement or readiness. */
     boolean take(ServerReport report, long nowMs) {
         String name = report.getServer().getName();
         Member member = members.computeIfAbsent(name, _ -> new Member());
         ServerReport last = member.report;
         boolean changed = last == null || member.status != Host.Status.UP || !sameFacts(last, report);
+        if (last == null || last.getProcessId() != report.getProcessId()) {
+            member.namesakeMs = Freshness.NEVER;
+        }
         member.report = report;
         member.heardMs = nowMs;
         member.status = Host.Status.UP;
@@ -117,6 +154,8 @@ final class Membership {
                     || before.getPartition() != after.getPartition()
                     || before.getServing() != after.getServing()
                     || before.getHalted() != after.getHalted()
+                    || before.getOutOfRoom() != after.getOutOfRoom()
+                    || !before.getOutgrown().equals(after.getOutgrown())
                     || !before.getReadyPushesList().equals(after.getReadyPushesList())) {
                 return false;
             }
@@ -255,8 +294,11 @@ final class Membership {
                 .flatMap(member -> Stream.ofNullable(member.report));
     }
 
-    boolean serving(String server, long datasetId, int partition) {
-        return replica(server, datasetId, partition).getServing();
+    boolean outOfRoom(String server) {
+        Member member = members.get(server);
+        return member != null
+                && member.report != null
+                && member.report.getReplicasList().stream().anyMatch(ReplicaReport::getOutOfRoom);
     }
 
     boolean holds(String server, long datasetId, int partition, long pushId) {

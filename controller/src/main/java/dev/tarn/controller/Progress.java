@@ -4,13 +4,14 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RegionProgress;
+import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.control.States;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Sums up the servers' reports into what the region can serve. */
 final class Progress {
@@ -41,15 +42,13 @@ final class Progress {
         return waitingForStragglers;
     }
 
-    /** The ready pushes, and the datasets that are behind. */
+    /** The ready pushes, the datasets that are behind, and what the servers have no room for. */
     RegionProgress.Builder assess(ClusterState state, long nowMs) {
         RegionProgress.Builder progress = RegionProgress.newBuilder();
         Map<Long, Long> stillEnough = new HashMap<>();
         waitingForStragglers = false;
         for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
-            if (behind(dataset)) {
-                progress.addBehindDatasets(dataset.getId());
-            }
+            assessPartitions(dataset, progress);
             for (Push push : dataset.getPushesList()) {
                 Coverage coverage =
                         push.getStage() == Push.Stage.SEALED ? coverage(dataset, push.getId()) : Coverage.TOO_FEW;
@@ -79,11 +78,27 @@ final class Progress {
         return (long) (USABLE_DISK * free);
     }
 
-    private boolean behind(Dataset dataset) {
-        return IntStream.range(0, dataset.getSpec().getPartitions())
-                .anyMatch(partition -> States.placement(dataset, region, partition).getReplicasList().stream()
-                        .noneMatch(server ->
-                                membership.serving(server, dataset.getId(), partition) && membership.up(server)));
+    private void assessPartitions(Dataset dataset, RegionProgress.Builder progress) {
+        boolean behind = false;
+        boolean lost = false;
+        for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
+            List<ReplicaReport> live = new ArrayList<>();
+            for (String server : States.placement(dataset, region, partition).getReplicasList()) {
+                if (membership.up(server)) {
+                    live.add(membership.replica(server, dataset.getId(), partition));
+                }
+            }
+            // A halted replica still answers, but clients should prefer any region that moves on.
+            behind |= live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
+            lost |= live.stream().anyMatch(ReplicaReport::getLogLost);
+            Shortages.add(dataset, live, progress);
+        }
+        if (behind) {
+            progress.addBehindDatasets(dataset.getId());
+        }
+        if (lost) {
+            progress.addLostDatasets(dataset.getId());
+        }
     }
 
     private Coverage coverage(Dataset dataset, long pushId) {

@@ -130,6 +130,7 @@ final class RegionManager {
     }
 
     void take(ServerReport report) {
+        membership.refuseNamesake(report, loop.nowMs());
         if (membership.down(report.getServer().getName())) {
             crowd.serverReturned(loop.nowMs(), outage != Membership.Outage.SMALL);
         }
@@ -207,6 +208,7 @@ final class RegionManager {
         }
         long nowMs = loop.nowMs();
         pushes.review(nowMs);
+        Shortages.hopelessPushes(log.state()).forEach(pushes::failed);
         if (membership.complete()) {
             reportProgress(nowMs);
             if (planDue && !planInFlight) {
@@ -222,7 +224,8 @@ final class RegionManager {
         if (assessmentDue) {
             assessmentDue = false;
             judgeOutage();
-            next = progress.assess(log.state(), nowMs).setImpaired(outage == Membership.Outage.MAJORITY);
+            next = progress.assess(log.state(), nowMs);
+            next.setImpaired(outage == Membership.Outage.MAJORITY || next.getOutOfRoom());
         }
         upgrade.vote(next, nowMs);
         RegionProgress now = next.setAppliedOffset(

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the planner how replicas stand, and finds those that are up but neither serve nor get any closer to it. One is
- * blamed only while another replica
- * of its partition is well, since the cause may otherwise be the log.
+ * Tells the planner how replicas stand, and finds those that are up but neither serve nor get any closer to it, or
+ * have no room to go on. One is blamed only while another replica of its partition is well,
+ * since the cause may otherwise be the log.
  */
 final class ReplicaWatch implements Readiness {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaWatch.class);
@@ -78,7 +78,8 @@ final class ReplicaWatch implements Readiness {
         for (String server : Iterables.concat(line.getReplicasList(), line.getJoiningList())) {
             ReplicaReport report = membership.replica(server, datasetId, partition);
             // A halted replica may hold the only copy of what the log has lost, and replacing it would delete that.
-            boolean suspect = !report.getServing() && !report.getHalted() && membership.up(server);
+            boolean suspect =
+                    (!report.getServing() || report.getOutOfRoom()) && !report.getHalted() && membership.up(server);
             if (suspect && line.getReplicasList().stream().anyMatch(mate -> well(mate, datasetId, partition))) {
                 Replica replica = new Replica(server, datasetId, partition);
                 Mark last = marks.get(replica);
@@ -90,7 +91,10 @@ final class ReplicaWatch implements Readiness {
 
     private boolean well(String server, long datasetId, int partition) {
         ReplicaReport report = membership.replica(server, datasetId, partition);
-        return report.getServing() && report.getLagMs() < WELL_LAG_MS && membership.up(server);
+        return report.getServing()
+                && !report.getOutOfRoom()
+                && report.getLagMs() < WELL_LAG_MS
+                && membership.up(server);
     }
 
     private void blame(Replica replica) {
@@ -106,13 +110,16 @@ final class ReplicaWatch implements Readiness {
     @Override
     public Standing standing(String server, long datasetId, int partition) {
         ReplicaReport report = membership.replica(server, datasetId, partition);
-        if (report.getServing()) {
-            return Standing.SERVING;
-        }
         if (report.getHalted()) {
             return Standing.HALTED;
         }
-        return stuck.contains(new Replica(server, datasetId, partition)) ? Standing.STUCK : Standing.LOADING;
+        if (report.getServing() && !report.getOutOfRoom()) {
+            return Standing.SERVING;
+        }
+        if (stuck.contains(new Replica(server, datasetId, partition))) {
+            return Standing.STUCK;
+        }
+        return report.getServing() ? Standing.SERVING : Standing.LOADING;
     }
 
     @Override
@@ -127,6 +134,6 @@ final class ReplicaWatch implements Readiness {
 
     @Override
     public boolean shunned(String server) {
-        return shunnedUntilMs.containsKey(server);
+        return shunnedUntilMs.containsKey(server) || membership.outOfRoom(server);
     }
 }

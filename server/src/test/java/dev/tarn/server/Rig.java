@@ -145,7 +145,13 @@ final class Rig implements AutoCloseable {
     }
 
     void deleteDataset() {
-        state.clearDatasets().addRetiredIds(DATASET);
+        state.addRetiredIds(DATASET);
+        forgetDataset();
+    }
+
+    /** As an emptied log would, with no record of a deletion. */
+    void forgetDataset() {
+        state.clearDatasets();
         publish();
     }
 

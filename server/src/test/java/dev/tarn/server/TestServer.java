@@ -87,6 +87,10 @@ final class TestServer implements Transport {
         }
     }
 
+    boolean ready() {
+        return process().core().ready();
+    }
+
     boolean running() {
         return process != null;
     }

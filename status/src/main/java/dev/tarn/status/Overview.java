@@ -15,9 +15,11 @@ import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionReport;
 import dev.tarn.proto.RegionSample;
 import dev.tarn.proto.Server;
+import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,9 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         ArrayNode datasets = overview.putArray("datasets");
         ArrayNode pushes = overview.putArray("pushes");
         ArrayNode rebuilds = overview.putArray("rebuilds");
+        ArrayNode troubles = overview.putArray("troubles");
         for (String region : cluster.regions()) {
+            report(region).getTroublesList().forEach(trouble -> describe(trouble, troubles.addObject()));
             describeRegion(region, regions.addObject());
             report(region).getRebuildsList().forEach(rebuild -> describe(rebuild, rebuilds.addObject()));
         }
@@ -82,6 +86,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
             describe(now, row)
                     .put("unserved_partitions", report.getUnservedPartitions())
                     .put("endangered_partitions", report.getEndangeredPartitions())
+                    .put("troubles", report.getTroubleCount())
                     .put("rebuilds", report.getRebuildCount());
             report.getHistoryList()
                     .forEach(sample ->
@@ -106,6 +111,9 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         if (recorded(region).getDrained()) {
             return "drained";
         }
+        if (recorded(region).getProgress().getOutOfRoom()) {
+            return "full";
+        }
         return States.healthy(state, region) ? "healthy" : "impaired";
     }
 
@@ -123,8 +131,19 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                 .put("expected_bytes", rebuild.getExpectedBytes());
     }
 
+    private static void describe(Trouble trouble, ObjectNode row) {
+        row.put("server", trouble.getServer())
+                .put("halted", trouble.getHalted())
+                .put("cause", trouble.getCause());
+        if (!trouble.getDataset().isEmpty()) {
+            row.put("dataset", trouble.getDataset()).put("partition", trouble.getPartition());
+        }
+    }
+
     private ObjectNode describe(Dataset dataset) {
         ObjectNode row = DatasetRows.summary(dataset);
+        WriteRefusals.of(state, dataset.getSpec().getName())
+                .ifPresent(refusal -> row.put("writes_refused", refusal.getMessage()));
         cluster.regions().stream()
                 .filter(region ->
                         recorded(region).getProgress().getBehindDatasetsList().contains(dataset.getId()))

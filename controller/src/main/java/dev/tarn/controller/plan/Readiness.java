@@ -20,6 +20,6 @@ public interface Readiness {
     /** Whether its reads have lately been slow, or its live stream behind. */
     boolean strained(String server);
 
-    /** Whether it lately had a stuck replica, and so gets no new one. */
+    /** Whether it lately had a stuck replica or is out of room, and so gets no new one. */
     boolean shunned(String server);
 }

@@ -12,10 +12,11 @@ const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 const TONES = {
   healthy: 'good', up: 'good', active: 'good', standby: 'good',
   drained: 'calm', unchecked: 'calm', 'log only': 'calm', unknown: 'calm', held: 'calm', writing: 'calm',
-  sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', 'read-only': 'bad', aborted: 'bad',
+  sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', full: 'bad',
+  'read-only': 'bad', aborted: 'bad',
 };
 
-let latest = {regions: [], datasets: [], pushes: [], rebuilds: []};
+let latest = {regions: [], datasets: [], pushes: [], rebuilds: [], troubles: []};
 
 const tone = state => TONES[state] ?? 'warn';
 const badge = (state, text = state) => html('span', {class: `badge ${tone(state)}`}, text);
@@ -35,6 +36,7 @@ function problems() {
     unserved && `${plural(unserved, 'partition')} unserved in a region`,
     endangered && `${plural(endangered, 'partition')} down to one replica`,
     troubled && `${plural(troubled, 'node')} to check`,
+    latest.troubles.length && `${latest.troubles[0].server}: ${latest.troubles[0].cause}`,
   ].filter(Boolean);
 }
 
@@ -85,6 +87,7 @@ function notes(dataset) {
   return [
     dataset.versions.at(-1).rollback ? badge('held', 'rolled back') : null,
     dataset.behind.length ? badge('behind', `behind in ${dataset.behind.join(', ')}`) : null,
+    dataset.writes_refused ? badge('down', dataset.writes_refused) : null,
     failed ? quiet(`Last aborted push: ${failed.failure}`) : null,
   ];
 }

@@ -1,0 +1,108 @@
+package dev.tarn.controller;
+
+import static dev.tarn.controller.FakeCluster.DATASET;
+import static dev.tarn.controller.FakeCluster.DATASET_ID;
+import static dev.tarn.controller.FakeCluster.command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.log.memory.VirtualLoop;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What controllers make of servers that are short of room, have halted a replica, or share a name. */
+class ShortagesTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final VirtualLoop loop = cluster.loop;
+
+    @BeforeEach
+    void createDataset() {
+        long offset = cluster.run(command().setCreateDataset(CreateDataset.getDefaultInstance()));
+        loop.runUntil(500, () -> States.served(cluster.state(), DATASET_ID, offset));
+    }
+
+    @Test
+    void writesStopOnceADatasetHasOutgrownMostRegions() {
+        report("east", replica -> replica.setOutgrown("disk"));
+        assertThat(refusal()).isEmpty();
+        report("west", replica -> replica.setOutgrown("memory"));
+        assertThat(refusal()).get().asString().contains("disk and memory in east, west");
+        assertThat(States.healthyRegions(cluster.state())).hasSize(3);
+        report("west", replica -> replica);
+        assertThat(refusal()).isEmpty();
+    }
+
+    @Test
+    void oneFullServerLosesItsReplicasAndItsRegionStaysHealthy() {
+        report("east-s0", replica -> replica.setOutOfRoom(true).setOutgrown("disk"));
+        assertThat(States.healthy(cluster.state(), "east")).isTrue();
+        loop.runUntil(
+                200_000,
+                () -> cluster.lines("east").stream()
+                        .noneMatch(line -> line.getReplicasList().contains("east-s0")));
+        assertThat(cluster.lines("east")).allMatch(line -> line.getReplicasCount() == 3);
+    }
+
+    @Test
+    void aPushOutlivesOneFullRegionButNotTwo() {
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        report("east", replica -> replica.setOutOfRoom(true));
+        assertThat(States.healthyRegions(cluster.state())).containsExactly("central", "west");
+        assertThat(cluster.dataset().getPushes(0).getStage()).isEqualTo(Push.Stage.WRITING);
+
+        report("west", replica -> replica.setOutOfRoom(true));
+        assertThat(cluster.dataset().getPushes(0).getFailure().getMessage()).contains("east, west have no room");
+    }
+
+    @Test
+    void aReplicaThatHoldsWhatTheLogLostStopsWritesAndIsShown() {
+        report("west-s1", replica -> replica.setHalted(true).setLogLost(true).setTrouble("Gone"));
+        assertThat(refusal()).get().asString().contains("lost records that replicas in west hold");
+        assertThat(cluster.controllers.get("west-c0").report().getTroublesList())
+                .isNotEmpty()
+                .allSatisfy(
+                        trouble -> assertThat(List.of(trouble.getServer(), trouble.getDataset(), trouble.getCause()))
+                                .containsExactly("west-s1", DATASET, "Gone"));
+    }
+
+    @Test
+    void theFirstProcessKeepsANameUntilItFallsSilent() {
+        Call second = Call.newBuilder()
+                .setReport(ServerReport.newBuilder()
+                        .setServer(cluster.state().getServersOrThrow("east-s0"))
+                        .setProcessId(2))
+                .build();
+        assertThatThrownBy(() -> cluster.join(cluster.call("east-c0:1", second, 1_000)))
+                .hasMessageContaining("Another server named east-s0");
+        cluster.paused.add("east-s0");
+        loop.runFor(1_500);
+        assertThat(cluster.join(cluster.call("east-c0:1", second, 1_000)).hasDone())
+                .isTrue();
+    }
+
+    private void report(String servers, UnaryOperator<ReplicaReport.Builder> standing) {
+        cluster.servers.forEach((name, server) -> {
+            if (name.startsWith(servers)) {
+                server.standing = standing;
+            }
+        });
+        loop.runFor(3_000);
+    }
+
+    private Optional<String> refusal() {
+        return WriteRefusals.of(cluster.state(), DATASET).map(TarnException::getMessage);
+    }
+}
