@@ -11,6 +11,7 @@ import dev.tarn.verify.traffic.Recorder;
 import dev.tarn.verify.traffic.Traffic;
 import dev.tarn.verify.traffic.TrafficPlan;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +33,13 @@ final class HistoryCommand {
         @Option(names = "--partitions", paramLabel = "N", description = "Default: the controller's choice.")
         private int partitions;
 
+        @Option(names = "--ttl", paramLabel = "AGE", description = "How long streamed writes live. Default: for ever.")
+        Duration ttl = Duration.ZERO;
+
         @Override
         void run() {
             try (TarnClient client = connect()) {
-                TarnClient.await(Traffic.createDataset(client, dataset, partitions));
+                TarnClient.await(Traffic.createDataset(client, dataset, partitions, ttl));
             }
             print(Output.object().put("dataset", dataset), "Created " + dataset);
         }

@@ -118,7 +118,9 @@ public final class Run implements AutoCloseable {
         faults.heal();
         REGIONS.forEach(this::connect);
         awaitHealthy(() -> CAUGHT_UP_LAG_MS);
-        await("Creating the dataset", Traffic.createDataset(anyClient(), plan.dataset(), partitions()));
+        await(
+                "Creating the dataset",
+                Traffic.createDataset(anyClient(), plan.dataset(), partitions(), scenario.timeToLive()));
         push(REGIONS.getFirst());
         awaitHealthy(() -> CAUGHT_UP_LAG_MS);
         timeline.clear();
@@ -229,12 +231,21 @@ public final class Run implements AutoCloseable {
     }
 
     public CompletableFuture<RecordedPush> beginPush(TarnClient client) {
-        return RecordedPush.begin(client, plan, loop, history);
+        return RecordedPush.begin(client, plan, loop, history, null);
     }
 
     public CompletableFuture<PushResult> startPush(String region) {
         mark("Push from " + region);
         return RecordedPush.run(client(region), plan, loop, history);
+    }
+
+    public CompletableFuture<PushResult> startPush(String region, RecordedPush.Moment moment) {
+        mark("Push from " + region + ", as of %.1f s before".formatted((nowMs() - moment.latestMs()) / 1000.0));
+        return RecordedPush.begin(client(region), plan, loop, history, moment).thenCompose(RecordedPush::finish);
+    }
+
+    public CompletableFuture<RecordedPush.Moment> cut(String region) {
+        return RecordedPush.Moment.byCut(client(region), plan, loop);
     }
 
     /** Returns the new version. */

@@ -17,6 +17,7 @@ import dev.tarn.verify.history.Event.Compared;
 import dev.tarn.verify.history.Event.Excuse;
 import dev.tarn.verify.history.Event.FailedRead;
 import dev.tarn.verify.history.Event.Read;
+import dev.tarn.verify.history.Event.TimeToLive;
 import dev.tarn.verify.history.Event.VersionSeen;
 import dev.tarn.verify.history.Event.Write;
 import dev.tarn.verify.history.History;
@@ -62,6 +63,7 @@ public final class Checker {
     private final Findings findings = new Findings();
     private final Versions versions;
     private final Writes writes;
+    private final TimeToLive life;
     private final Map<Long, Settled> settled = new HashMap<>();
     private final List<Stale> staleReads = new ArrayList<>();
     private long reads;
@@ -70,6 +72,10 @@ public final class Checker {
     private Checker(List<History> histories) {
         versions = new Versions(histories, findings);
         writes = new Writes(histories, versions, findings);
+        life = histories.stream()
+                .flatMap(history -> history.events(TimeToLive.class).stream())
+                .findFirst()
+                .orElse(new TimeToLive(0, 0));
     }
 
     public static Result check(List<History> histories, Minimum minimum) {
@@ -129,7 +135,7 @@ public final class Checker {
         }
 
         private SessionTrail session(long id) {
-            return sessions.computeIfAbsent(id, _ -> new SessionTrail(findings));
+            return sessions.computeIfAbsent(id, _ -> new SessionTrail(findings, life.ttlMs() > 0));
         }
 
         private void check(FailedRead failed) {
@@ -157,8 +163,17 @@ public final class Checker {
                     () -> name(read) + " reported a lag of " + read.lagMs()
                             + " ms, but lacked a newer version (number=known since): " + newer);
             long ageMs = 0;
+            Map<Long, Answer> firstAnswers = new HashMap<>();
             for (Answer answer : read.answers()) {
-                ageMs = Math.max(ageMs, check(read, answer));
+                Answer first = firstAnswers.putIfAbsent(answer.key(), answer);
+                if (first == null) {
+                    ageMs = Math.max(ageMs, check(read, answer));
+                } else {
+                    findings.check(
+                            ONE_VERSION,
+                            first.equals(answer),
+                            () -> name(read) + " gave both " + first + " and " + answer);
+                }
             }
             if (ageMs > 0) {
                 staleReads.add(new Stale(read, ageMs));
@@ -175,8 +190,8 @@ public final class Checker {
             }
             KeyWrites keyWrites = writes.of(answer.key());
             boolean sameClock = keyWrites.writer == history;
-            Explanation explanation =
-                    new Explanation(answer, keyWrites, footing, versions, sameClock ? read.endMs() : Long.MAX_VALUE);
+            Explanation explanation = new Explanation(
+                    answer, new Expiry(life, keyWrites), footing, versions, sameClock ? read.endMs() : Long.MAX_VALUE);
             Flaw flaw = explanation.flaw();
             for (Promise promise : List.of(WRITTEN, ONE_VERSION)) {
                 findings.check(
@@ -199,20 +214,24 @@ public final class Checker {
                 return 0;
             }
             long savedMs = missing == null ? read.startMs() : missing.endMs();
+            long changedMs = Math.min(savedMs, explanation.expiredAtMs());
+            Object lacked = changedMs < savedMs ? "the expiry of " + answer + " by " + changedMs + " ms" : missing;
             findings.check(
                     LAG,
-                    withinLag(read, savedMs),
-                    () -> name(read) + " reported a lag of " + read.lagMs() + " ms, but lacked " + missing);
-            findings.check(FRESH, fresh(read, savedMs), () -> name(read) + " still lacked " + missing);
-            return Math.max(0, read.startMs() - savedMs);
+                    withinLag(read, changedMs),
+                    () -> name(read) + " reported a lag of " + read.lagMs() + " ms, but lacked " + lacked);
+            findings.check(FRESH, fresh(read, changedMs), () -> name(read) + " still lacked " + lacked);
+            return Math.max(0, read.startMs() - changedMs);
         }
 
         private void checkAgreement(Settled now) {
             Settled before = settled.put(now.answer().key(), now);
             if (before != null) {
+                boolean expiredBetween = life.ttlMs() > 0
+                        && before.answer().showsWrite() != now.answer().showsWrite();
                 findings.check(
                         CONVERGED,
-                        before.answer().equals(now.answer())
+                        (before.answer().equals(now.answer()) || expiredBetween)
                                 && before.read().version() == now.read().version(),
                         () -> name(before.read()) + " gave " + before.answer() + ". " + name(now.read()) + " gave "
                                 + now.answer());

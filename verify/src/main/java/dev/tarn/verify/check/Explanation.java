@@ -13,12 +13,14 @@ import dev.tarn.verify.history.Event.Write;
 import dev.tarn.verify.history.Promise;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stream positions at which a correct replica gives an answer. A replica at position p has applied the offsets
- * below p. Each stamped cell allows one range of positions. The empty cells allow one range for each delete, and one
- * more if the base lacks the key. Whatever is in doubt counts in the system's favour.
+ * below p. Each cell that shows a write allows one range of positions. The other cells show what lies beneath the writes,
+ * and allow one range for each thing that can have left them so: the cut, a delete or an expiry. Whatever is in doubt
+ * counts in the system's favour.
  */
 final class Explanation {
     /** Both ends are included. */
@@ -31,30 +33,34 @@ final class Explanation {
     record Flaw(Promise promise, String reason) {}
 
     private final KeyWrites writes;
+    private final Expiry expiry;
     private final Footing footing;
     private final long answeredMs;
     private final List<Range> ranges = new ArrayList<>();
+    private final List<Write> shown = new ArrayList<>();
     private @Nullable Flaw flaw;
 
     /** @param answeredMs on the writer's clock, or Long.MAX_VALUE if another recorder read the key */
-    Explanation(Answer answer, KeyWrites writes, Footing footing, Versions versions, long answeredMs) {
-        this.writes = writes;
+    Explanation(Answer answer, Expiry expiry, Footing footing, Versions versions, long answeredMs) {
+        this.writes = expiry.writes();
+        this.expiry = expiry;
         this.footing = footing;
         this.answeredMs = answeredMs;
         Range allowed = new Range(0, KeyWrites.END);
-        List<Cell> empty = new ArrayList<>();
+        List<Cell> beneath = new ArrayList<>();
         for (Cell cell : Cell.values()) {
             long stamp = answer.stamp(cell);
-            if (stamp == EMPTY) {
-                empty.add(cell);
+            if (stamp > 0) {
+                allowed = allowed.and(ofWrite(stamp, cell));
             } else {
-                allowed = allowed.and(stamp < 0 ? ofBase(stamp, cell, versions) : ofWrite(stamp, cell));
+                beneath.add(cell);
+                checkBase(stamp, versions);
             }
         }
-        if (empty.isEmpty()) {
+        if (beneath.isEmpty()) {
             keep(allowed);
-        } else {
-            keepWhereEmpty(allowed, empty);
+        } else if (beneath.stream().map(answer::stamp).distinct().count() == 1) {
+            keepWhereBeneath(allowed, beneath, answer.stamp(beneath.getFirst()));
         }
         if (ranges.isEmpty()) {
             flawed(WRITTEN, "the key never read so at any position of the stream");
@@ -87,6 +93,14 @@ final class Explanation {
         return writes.savedFrom(lastPosition());
     }
 
+    /** The time by which the writes that the answer shows are sure to have expired, or {@link Expiry#NEVER}. */
+    long expiredAtMs() {
+        Write last = writes.savedBelow(lastPosition());
+        return last == null || shown.isEmpty() || shown.stream().anyMatch(write -> write.outcome() != Outcome.SAVED)
+                ? Expiry.NEVER
+                : expiry.certainAtMs(last);
+    }
+
     private long lastPosition() {
         long last = -1;
         for (Range range : ranges) {
@@ -95,17 +109,15 @@ final class Explanation {
         return last;
     }
 
-    private Range ofBase(long stamp, Cell cell, Versions versions) {
-        if (stamp != footing.baseStamp()) {
-            return versions.isBase(stamp)
-                    ? flawed(ONE_VERSION, "that is not the version's base, or the base lacks the key")
-                    : flawed(WRITTEN, "that push never became a version");
+    private void checkBase(long stamp, Versions versions) {
+        if (stamp == EMPTY || stamp == footing.baseStamp()) {
+            return;
         }
-        return untouched(cell);
-    }
-
-    private Range untouched(Cell cell) {
-        return new Range(0, writes.firstTouch(footing.cut(), cell, Long.MIN_VALUE));
+        if (versions.isBase(stamp)) {
+            flawed(ONE_VERSION, "that is not the version's base, or the base lacks the key");
+        } else {
+            flawed(WRITTEN, "that push never became a version");
+        }
     }
 
     private Range ofWrite(long stamp, Cell cell) {
@@ -119,7 +131,11 @@ final class Explanation {
         if (beforeCut(write)) {
             return flawed(ONE_VERSION, "the write is from before the cut at " + footing.cut() + ": " + write);
         }
-        return after(write, cell);
+        shown.add(write);
+        Range range = after(write, cell);
+        return write.outcome() == Outcome.SAVED
+                ? new Range(range.first, expiry.lastPositionOf(write, range.last))
+                : range;
     }
 
     private boolean beforeCut(Write write) {
@@ -130,15 +146,30 @@ final class Explanation {
         return new Range(writes.lowestOffset(write) + 1, writes.overwrittenAt(write, cell));
     }
 
-    private void keepWhereEmpty(Range allowed, List<Cell> empty) {
-        if (footing.baseStamp() == EMPTY) {
-            keep(empty.stream().map(this::untouched).reduce(allowed, Range::and));
+    private void keepWhereBeneath(Range allowed, List<Cell> cells, long stamp) {
+        boolean pushed = stamp == footing.baseStamp();
+        if (pushed) {
+            keep(allowed, cells, cell -> new Range(0, writes.firstTouch(footing.cut(), cell, Long.MIN_VALUE)));
         }
-        for (Write delete : writes.deletes()) {
+        for (Write delete : stamp == EMPTY ? writes.deletes() : List.<Write>of()) {
             if (delete.startMs() <= answeredMs && !beforeCut(delete)) {
-                keep(empty.stream().map(cell -> after(delete, cell)).reduce(allowed, Range::and));
+                keep(allowed, cells, cell -> after(delete, cell));
             }
         }
+        // Only what was streamed expires. After a put or a delete the key is absent, and otherwise it is the pushed
+        // row.
+        long firstWhole = writes.firstTouch(footing.cut(), Cell.WHOLE, Long.MIN_VALUE);
+        for (Write last : expiry.possibleBy(answeredMs)) {
+            boolean surelyHidden = last.change().touches(Cell.WHOLE) || firstWhole < writes.lowestOffset(last);
+            boolean perhapsHidden = surelyHidden || last.outcome() != Outcome.SAVED || writes.hasUnknownWhole();
+            if (!beforeCut(last) && ((pushed && !surelyHidden) || (stamp == EMPTY && perhapsHidden))) {
+                keep(allowed, cells, cell -> after(last, cell));
+            }
+        }
+    }
+
+    private void keep(Range allowed, List<Cell> cells, Function<Cell, Range> rangeOf) {
+        keep(cells.stream().map(rangeOf).reduce(allowed, Range::and));
     }
 
     private void keep(Range range) {

@@ -27,6 +27,8 @@ final class KeyWrites {
     private final Map<Long, Long> firstSeenMs = new HashMap<>();
 
     private final Map<Long, Long> lowestOffsets = new HashMap<>();
+    private long firstUnknownMs = Long.MAX_VALUE;
+    private boolean unknownWhole;
 
     KeyWrites(@Nullable History writer) {
         this.writer = writer;
@@ -44,6 +46,8 @@ final class KeyWrites {
                     .findFirst()
                     .orElse(-1);
             lowestOffsets.put(write.id(), after + 1);
+            firstUnknownMs = Math.min(firstUnknownMs, write.startMs());
+            unknownWhole |= write.change().touches(Cell.WHOLE);
         }
         if (write.change() == Change.DELETE && write.outcome() != Outcome.REFUSED) {
             deletes.add(write);
@@ -66,6 +70,29 @@ final class KeyWrites {
     Write savedFrom(long offset) {
         Map.Entry<Long, Write> entry = savedByOffset.ceilingEntry(offset);
         return entry == null ? null : entry.getValue();
+    }
+
+    /** The last saved write below the offset. */
+    @Nullable
+    Write savedBelow(long offset) {
+        Map.Entry<Long, Write> entry = savedByOffset.lowerEntry(offset);
+        return entry == null ? null : entry.getValue();
+    }
+
+    List<Write> unrefused() {
+        return byId.values().stream()
+                .filter(write -> write.outcome() != Outcome.REFUSED)
+                .toList();
+    }
+
+    /** When the first write of unknown outcome was sent, or Long.MAX_VALUE. */
+    long firstUnknownMs() {
+        return firstUnknownMs;
+    }
+
+    /** Whether some put or delete has an unknown outcome. */
+    boolean hasUnknownWhole() {
+        return unknownWhole;
     }
 
     /** Those that were or may have been saved. */

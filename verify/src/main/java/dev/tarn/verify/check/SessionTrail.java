@@ -16,6 +16,7 @@ final class SessionTrail {
     private record Mark(long key, Cell cell, long stamp) {}
 
     private final Findings findings;
+    private final boolean expires;
     private final Map<Long, Long> floors = new HashMap<>();
     private final Map<Long, Answer> lastAnswers = new HashMap<>();
     /** Stamps of writes that were seen to be overwritten in this version. They place writes of unknown offset. */
@@ -23,7 +24,9 @@ final class SessionTrail {
 
     private long version;
 
-    SessionTrail(Findings findings) {
+    /** @param expires whether a pushed row can come back */
+    SessionTrail(Findings findings, boolean expires) {
+        this.expires = expires;
         this.findings = findings;
     }
 
@@ -62,7 +65,7 @@ final class SessionTrail {
         for (Cell cell : Cell.values()) {
             if (before.stamp(cell) != now.stamp(cell)) {
                 returned |= overwritten.contains(new Mark(now.key(), cell, now.stamp(cell)));
-                if (before.stamp(cell) != Answer.EMPTY) {
+                if (expires ? before.stamp(cell) > 0 : before.stamp(cell) != Answer.EMPTY) {
                     overwritten.add(new Mark(now.key(), cell, before.stamp(cell)));
                 }
             }

@@ -13,6 +13,11 @@ public record Answer(long key, long whole, long x, long y) {
         return new Answer(key, stamp, stamp, stamp);
     }
 
+    /** Whether some cell holds what a write left there. */
+    public boolean showsWrite() {
+        return whole > 0 || x > 0 || y > 0;
+    }
+
     public long stamp(Cell cell) {
         return switch (cell) {
             case WHOLE -> whole;

@@ -63,6 +63,13 @@ public sealed interface Event {
     /** The control state showed this version. Its push is 0 if it has no base. */
     record VersionSeen(long number, long pushId, List<Long> cut, long atMs) implements Event {}
 
+    /**
+     * How long the dataset's streamed writes live; 0 is for ever, as it is without this event.
+     *
+     * @param slackMs how far the log's clock may gain or lose on the recorder's
+     */
+    record TimeToLive(long ttlMs, long slackMs) implements Event {}
+
     /** The outcome of comparing all replicas. */
     record Compared(int replicas, List<String> findings) implements Event {}
 

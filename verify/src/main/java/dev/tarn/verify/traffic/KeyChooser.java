@@ -1,9 +1,7 @@
 package dev.tarn.verify.traffic;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Draws one recorder's keys. A few are hot, and reads favour what was written lately, where faults show. */
@@ -27,13 +25,14 @@ final class KeyChooser {
         return own(nextNewSlot++);
     }
 
+    /** A hot key often comes more than once. */
     List<Long> toRead() {
-        Set<Long> keys = new LinkedHashSet<>();
+        List<Long> keys = new ArrayList<>();
         for (int i = 0; i < plan.keysPerRead(); i++) {
             boolean recent = !written.isEmpty() && random.nextBoolean();
             keys.add(recent ? written.get(written.size() - 1 - skewed(written.size())) : skewed(plan.keys()));
         }
-        return List.copyOf(keys);
+        return keys;
     }
 
     List<Long> everWritten() {

@@ -2,6 +2,7 @@ package dev.tarn.verify.traffic;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.push.AsOf;
@@ -13,6 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.History;
 import dev.tarn.verify.history.Keys;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A push of test rows as of now, stage by stage, so that a fault can fall between any two. Start each stage when the
+ * A push of test rows, stage by stage, so that a fault can fall between any two. Start each stage when the
  * last has completed. A rollback needs no recording: the traffic notes every version that it sees.
  */
 public final class RecordedPush {
@@ -34,6 +36,22 @@ public final class RecordedPush {
     private final List<TaskResult> tasks = new ArrayList<>();
     private int nextKey;
 
+    /** An as-of that lies before the push. Its cut must fall between the two times, which are on the loop's clock. */
+    public record Moment(AsOf asOf, long earliestMs, long latestMs) {
+        /** A cut by time is made a second early, and the log's clock may be half a second off. */
+        private static final long SLACK_MS = 1_500;
+
+        /** The present, by this machine's wall clock, which must be right. */
+        public static Moment byClock(long nowMs) {
+            return new Moment(AsOf.time(Instant.now()), nowMs - SLACK_MS, nowMs);
+        }
+
+        public static CompletableFuture<Moment> byCut(TarnClient client, TrafficPlan plan, Loop loop) {
+            long startMs = loop.nowMs();
+            return Cut.take(client, plan.dataset()).thenApply(cut -> new Moment(AsOf.cut(cut), startMs, loop.nowMs()));
+        }
+    }
+
     private RecordedPush(PushJob job, Loop loop, History history, int keys) {
         this.job = job;
         this.loop = loop;
@@ -41,21 +59,26 @@ public final class RecordedPush {
         this.keys = keys;
     }
 
-    /** All stages. */
+    /** All stages, as of now. */
     public static CompletableFuture<PushResult> run(TarnClient client, TrafficPlan plan, Loop loop, History history) {
-        return begin(client, plan, loop, history)
-                .thenCompose(push -> push.writeUpTo(1)
-                        .thenCompose(_ -> push.seal())
-                        .thenCompose(_ -> push.job().awaitDone()));
+        return begin(client, plan, loop, history, null).thenCompose(RecordedPush::finish);
     }
 
+    /** Without a moment, the push is as of now. */
     public static CompletableFuture<RecordedPush> begin(
-            TarnClient client, TrafficPlan plan, Loop loop, History history) {
+            TarnClient client, TrafficPlan plan, Loop loop, History history, @Nullable Moment moment) {
         long startMs = loop.nowMs();
-        return PushJob.begin(client, plan.dataset(), AsOf.NOW, 0).thenApply(job -> {
-            history.add(new Event.PushBegun(job.target().pushId(), plan.keys(), startMs, loop.nowMs()));
-            return new RecordedPush(job, loop, history, plan.keys());
-        });
+        return PushJob.begin(client, plan.dataset(), moment == null ? AsOf.NOW : moment.asOf, 0)
+                .thenApply(job -> {
+                    Moment cut = moment == null ? new Moment(AsOf.NOW, startMs, loop.nowMs()) : moment;
+                    history.add(new Event.PushBegun(job.target().pushId(), plan.keys(), cut.earliestMs, cut.latestMs));
+                    return new RecordedPush(job, loop, history, plan.keys());
+                });
+    }
+
+    /** All stages after the first. */
+    public CompletableFuture<PushResult> finish() {
+        return writeUpTo(1).thenCompose(_ -> seal()).thenCompose(_ -> job.awaitDone());
     }
 
     /** For {@code awaitDone} and {@code abort}. */

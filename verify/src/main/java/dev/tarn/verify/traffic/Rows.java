@@ -5,6 +5,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.apache.avro.generic.GenericRecord;
@@ -24,11 +25,12 @@ final class Rows {
 
     private Rows() {}
 
-    static DatasetSpec spec(String dataset, int partitions) {
+    static DatasetSpec spec(String dataset, int partitions, Duration timeToLive) {
         return DatasetSpec.newBuilder()
                 .setName(dataset)
                 .addKeyColumns("key")
                 .setPartitions(partitions)
+                .setTtlMs(timeToLive.toMillis())
                 .build();
     }
 

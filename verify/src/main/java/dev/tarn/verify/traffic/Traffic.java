@@ -20,6 +20,7 @@ import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Event.Write;
 import dev.tarn.verify.history.History;
 import dev.tarn.verify.history.Keys;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,7 @@ public final class Traffic {
     private static final int MOVE_ONE_IN = 4;
     private static final int KEYS_PER_FINAL_READ = 200;
     private static final int RECORDER_SHIFT = 40;
+    private static final long LOG_CLOCK_SLACK_MS = 1_000;
     private static final List<Change> CHANGES = List.of(Change.values());
 
     /** A session between two of its reads. */
@@ -80,8 +82,9 @@ public final class Traffic {
     }
 
     /** Creates a dataset that can take this traffic. */
-    public static CompletableFuture<Dataset> createDataset(TarnClient client, String name, int partitions) {
-        return client.admin().createDataset(Rows.spec(name, partitions), Rows.SCHEMA);
+    public static CompletableFuture<Dataset> createDataset(
+            TarnClient client, String name, int partitions, Duration timeToLive) {
+        return client.admin().createDataset(Rows.spec(name, partitions, timeToLive), Rows.SCHEMA);
     }
 
     /** Sends a share of the traffic through the region's client from now on. */
@@ -199,7 +202,6 @@ public final class Traffic {
         Session session = moves ? Session.fromToken(visitor.session().token()) : visitor.session();
         // Half of the keys are those of its last read, since only a key that is read again can go backward.
         List<Long> keys = Stream.concat(visitor.keys().stream(), chooser.toRead().stream())
-                .distinct()
                 .limit(plan.keysPerRead())
                 .toList();
         Visitor next = new Visitor(
@@ -257,6 +259,9 @@ public final class Traffic {
     }
 
     private void noteVersions(Dataset dataset) {
+        if (versionsSeen.isEmpty()) {
+            history.add(new Event.TimeToLive(dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS));
+        }
         for (Version version : dataset.getVersionsList()) {
             Function<Long, Event.VersionSeen> seenAt =
                     atMs -> new Event.VersionSeen(version.getNumber(), version.getPushId(), version.getCutList(), atMs);

@@ -126,7 +126,8 @@ class CheckerTest {
         long base = story.push();
         long x = story.save(1, SET_X);
         long y = story.save(1, SET_Y);
-        story.read(false, new Answer(1, base, x, base), new Answer(1, base, x, y));
+        story.read(false, new Answer(1, base, x, base));
+        story.read(false, new Answer(1, base, x, y));
         plant(() -> story.read(false, new Answer(1, base, base, y)), WRITTEN);
     }
 
@@ -333,5 +334,19 @@ class CheckerTest {
 
     private Checker.Result check(long least) {
         return Checker.check(List.of(story.history), new Minimum(least, least));
+    }
+
+    @Test
+    void aRepeatedKeyWithTwoValues() {
+        long older = story.save(1, PUT);
+        long newer = story.save(1, PUT);
+        story.read(false, Answer.all(1, older), Answer.all(1, older));
+        plant(() -> story.read(false, Answer.all(1, newer), Answer.all(1, older)), ONE_VERSION);
+    }
+
+    @Test
+    void aRepeatedKeyThatIsPresentAndAbsent() {
+        long put = story.save(1, PUT);
+        plant(() -> story.read(false, Answer.all(1, EMPTY), Answer.all(1, put)), ONE_VERSION);
     }
 }

@@ -139,8 +139,9 @@ public final class Faults {
         }
     }
 
-    /** Sets the nodes' wall clocks from their next start on. Returns whether the machine can do it. */
-    public boolean skewClocks(List<LocalNode> nodes, int seconds) {
+    /** Sets a region's wall clocks from its next start on. Returns whether the machine can do it. */
+    public boolean skewClocks(String region, int seconds) {
+        List<LocalNode> nodes = bed.nodes(region);
         Optional<String> library = Tools.tryRun("faketime", "-f", "+0", "printenv", "LD_PRELOAD");
         if (library.isEmpty()) {
             cannotDo.accept("Clocks that are apart need faketime");
@@ -150,12 +151,19 @@ public final class Faults {
         List<String> wrapper = List.of(
                 "env",
                 "LD_PRELOAD=" + library.get(),
-                "FAKETIME=%+d".formatted(seconds),
+                "FAKETIME_TIMESTAMP_FILE=" + bed.setClock(region, seconds),
+                "FAKETIME_CACHE_DURATION=1",
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",
                 // With it, the JVM's timed waits return at once.
                 "FAKETIME_FORCE_MONOTONIC_FIX=0");
         nodes.forEach(node -> bed.wrap(node, seconds == 0 ? List.of() : wrapper));
         return true;
+    }
+
+    /** Within a second or two, on nodes that started with skewed clocks. */
+    public void stepClocks(String region, int seconds) {
+        timeline.accept("Step the clocks of %s to %+d s".formatted(region, seconds));
+        bed.setClock(region, seconds);
     }
 
     /** The nodes that are down though no fault here stopped them. A node may exit when its disk is full. */

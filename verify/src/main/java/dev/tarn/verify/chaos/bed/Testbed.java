@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -178,6 +179,16 @@ public final class Testbed implements AutoCloseable {
 
     private List<LocalNode> nodes(Predicate<NodeConfig> filter) {
         return cluster.nodes(filter);
+    }
+
+    /** Returns the file from which faketime reads the region's error. */
+    Path setClock(String region, int seconds) {
+        try {
+            Path next = Files.writeString(dir.resolve(region + ".clock.next"), "%+d\n".formatted(seconds));
+            return Files.move(next, dir.resolve(region + ".clock"), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Path hostsFile(String region) {

@@ -10,7 +10,6 @@ import java.util.List;
 
 /** Every node of a kind, or of all kinds, goes down at once. */
 final class Outages {
-    private static final int SKEW_SECONDS = 60;
 
     private Outages() {}
 
@@ -67,28 +66,6 @@ final class Outages {
         startNewClients(run);
         run.sleep(run.fullOrShort(12_000, 2_000));
         run.recoverUnaided();
-    }
-
-    static void clockSkew(Run run) {
-        if (!skew(run, SKEW_SECONDS)) {
-            return;
-        }
-        killAll(run, run.bed().nodes());
-        run.recover();
-        // The second push begins earlier than the first, by their controllers' clocks.
-        run.push(REGIONS.getLast());
-        Leaders.pause(run);
-        run.push(REGIONS.getFirst());
-        run.rollBack(REGIONS.getFirst());
-        skew(run, 0);
-        killAll(run, run.bed().nodes());
-        run.recoverUnaided();
-        run.push(REGIONS.getFirst());
-    }
-
-    private static boolean skew(Run run, int seconds) {
-        return run.faults().skewClocks(run.bed().nodes(REGIONS.getFirst()), -seconds)
-                && run.faults().skewClocks(run.bed().nodes(REGIONS.getLast()), seconds);
     }
 
     static void killAll(Run run, List<LocalNode> nodes) {

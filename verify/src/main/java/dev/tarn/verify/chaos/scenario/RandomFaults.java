@@ -49,7 +49,7 @@ final class RandomFaults {
     private long round() {
         String struck = run.any(REGIONS);
         String spared = run.any(Run.otherRegions(struck));
-        faults.skewClocks(run.bed().nodes(struck), run.any(List.of(-60, 0, 0, 60)));
+        faults.skewClocks(struck, run.any(List.of(-60, 0, 0, 60)));
         boolean rollBack = run.random().nextInt(4) == 0;
         if (rollBack
                 && States.currentVersion(run.dataset()).getNumber() > 1

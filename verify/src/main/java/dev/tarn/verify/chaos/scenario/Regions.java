@@ -105,7 +105,7 @@ final class Regions {
                                 .count());
     }
 
-    private static void awaitWrites(Run run, long fromMs, long forMs) {
+    static void awaitWrites(Run run, long fromMs, long forMs) {
         run.sleep(forMs);
         long toMs = run.nowMs();
         run.demand()

@@ -63,7 +63,11 @@ public final class Scenarios {
             new Scenario(
                     "clock-skew",
                     "The regions' clocks are a minute apart through a push, a pause and a rollback",
-                    Outages::clockSkew));
+                    Clocks::skew),
+            new Scenario(
+                    "clock-steps",
+                    "A region's clock starts hours wrong and steps both ways, through pushes by time and expiry",
+                    Clocks::steps));
 
     private Scenarios() {}
 
