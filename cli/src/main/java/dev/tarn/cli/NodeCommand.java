@@ -12,6 +12,11 @@ import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.ServerNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +52,7 @@ abstract class NodeCommand extends Subcommand {
     final void run() throws IOException, InterruptedException {
         NodeConfig node = findNode();
         exposure.check(cluster(), node);
+        hideData(node);
         openAllJars();
         exitWithOwner();
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
@@ -79,6 +85,17 @@ abstract class NodeCommand extends Subcommand {
             log.info("Stopped");
         } catch (RuntimeException e) {
             log.error("Did not stop cleanly", e);
+        }
+    }
+
+    /** The launcher's umask makes new files private. These folders may be from a release that had none. */
+    private static void hideData(NodeConfig node) throws IOException {
+        for (String name : List.of("replicas", "kafka")) {
+            Path data = Path.of(node.dir(), name);
+            if (Files.isDirectory(data)
+                    && Files.getPosixFilePermissions(data).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+                Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+            }
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tarn.store;
 import dev.tarn.proto.OffsetBlock;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
-import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,17 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a loading base remembers of its blocks, so as not to read them back: the keys for its seal, and the last few
- * blocks for its followers. The collector may take either, and the file has it all. One thread adds; any asks for a
- * recent block.
+ * blocks for its followers. The keys are noted only within a budget, the collector may take the blocks, and the file
+ * has it all. One thread adds; any asks for a recent block.
  */
 final class Arrivals {
+    private static final MemoryBudget NOTES = MemoryBudget.shareOfHeap(8);
+    private static final int BLOCK_NOTE_BYTES = 128;
+    private static final int KEY_NOTE_BYTES = Long.BYTES + Integer.BYTES;
     private static final int RECENT_BLOCKS = 256;
     /** A smaller block is cheap to read back. That also keeps the collector from steering a simulation. */
     private static final int SMALLEST_RECENT_BYTES = 16 << 10;
 
     private final AtomicReferenceArray<@Nullable WeakReference<OffsetBlock>> recent =
             new AtomicReferenceArray<>(RECENT_BLOCKS);
-    private final SoftReference<List<BlockKeys>> keys = new SoftReference<>(new ArrayList<>());
+    private final List<BlockKeys> keys = new ArrayList<>();
+    private long notedBytes;
     private boolean noting;
 
     /** @param fromTheStart false for a base that already has blocks */
@@ -35,11 +38,10 @@ final class Arrivals {
         if (range.length() >= SMALLEST_RECENT_BYTES) {
             recent.set((int) (arrived.getOffset() % RECENT_BLOCKS), new WeakReference<>(arrived));
         }
-        List<BlockKeys> noted = keys.get();
-        if (noting && noted != null) {
+        if (noting) {
             try {
                 Block block = Block.parse(range.array(), range.start(), range.end());
-                noted.add(new BlockKeys(block, arrived.getOffset(), position));
+                note(new BlockKeys(block, arrived.getOffset(), position));
             } catch (TarnException _) {
                 // Only the manifest tells whether this block matters. If so, the seal will read it and complain.
                 noting = false;
@@ -47,10 +49,26 @@ final class Arrivals {
         }
     }
 
+    private void note(BlockKeys block) {
+        long bytes = BLOCK_NOTE_BYTES + (long) KEY_NOTE_BYTES * block.hashes.length;
+        noting = NOTES.take(bytes);
+        if (noting) {
+            notedBytes += bytes;
+            keys.add(block);
+        }
+    }
+
+    /** Forgets the keys, and leaves their memory to other bases. */
+    void release() {
+        noting = false;
+        keys.clear();
+        NOTES.giveBack(notedBytes);
+        notedBytes = 0;
+    }
+
     /** Those of the base's first blocks, or of all. */
     List<BlockKeys> keys() {
-        List<BlockKeys> noted = keys.get();
-        return noted == null ? List.of() : noted;
+        return keys;
     }
 
     @Nullable

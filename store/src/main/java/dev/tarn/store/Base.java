@@ -187,6 +187,7 @@ public final class Base implements AutoCloseable {
         } finally {
             Disk.delete(draft);
         }
+        arrivals.release();
         arrivals = new Arrivals(false);
         sealed = SealedBase.open(blocks.path(), directory.resolve(INDEX));
     }
@@ -259,6 +260,7 @@ public final class Base implements AutoCloseable {
         SealedBase base = sealed;
         if (!closed) {
             closed = true;
+            arrivals.release();
             stopAppending();
             if (base != null) {
                 base.close();

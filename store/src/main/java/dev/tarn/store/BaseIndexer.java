@@ -1,5 +1,11 @@
 package dev.tarn.store;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.runtime.Pause;
@@ -7,25 +13,43 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Builds a base's index from the keys of its blocks, and checks them against the manifest. */
 final class BaseIndexer {
     private static final int KEY_AT = EntryLayout.BASE.headerBytes();
     private static final int BATCH = 64;
+    private static final int SLICE_BYTES = 1 << 20;
+
+    /** For the tables that are being built, beside the heap. */
+    private static final MemoryBudget TABLES = MemoryBudget.shareOfHeap(2);
+
+    /** Ordinary keys pass half a slot each. Keys that were made to collide pass n^2/2, which this allows for 11,000. */
+    private static final long SPARE_PROBES = 1L << 26;
+
+    private static final long PROBES_PER_KEY = 64;
+    private static final int FINGERPRINTS_KEPT = 1 << 15;
 
     private final Path blocksPath;
     private final BlockTotals expected;
     private final BaseSlots slots;
     private final boolean[] homeWasTaken = new boolean[BATCH];
-    private BlockTotals found = BlockTotals.NONE;
+    /** By position, a second hash of the keys whose first has met its like, so that each is read from the file once. */
+    private final Map<Long, Long> fingerprints = new HashMap<>();
 
-    private BaseIndexer(Path blocksPath, BlockTotals expected, BaseSlots slots) {
+    private BlockTotals found = BlockTotals.NONE;
+    private long probes;
+
+    private BaseIndexer(Path blocksPath, BlockTotals expected, MemorySegment table) {
         this.blocksPath = blocksPath;
         this.expected = expected;
-        this.slots = slots;
+        slots = new BaseSlots(table);
     }
 
     /** @param known those of the first blocks, counted or not. The rest are read from the file */
@@ -34,13 +58,38 @@ final class BaseIndexer {
         if (expected.keys() > BaseSlots.MAX_KEYS || file.size() > BaseSlots.MAX_DATA_BYTES) {
             throw BadPushException.because("A partition is past 2^30 keys or 512 GiB; use more partitions");
         }
-        long keys = keysAtMost(expected.keys(), file);
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment memory = arena.allocate(BaseSlots.bytesFor(keys), BaseSlots.SLOT_BYTES);
-            BaseIndexer indexer = new BaseIndexer(file.path(), expected, new BaseSlots(memory));
-            indexer.fill(blocks, known);
-            SealedBase.writeIndex(indexPath, file, blocks.endOffset(), blocks.attempts(), memory);
+        long bytes = BaseSlots.bytesFor(keysAtMost(expected.keys(), file));
+        boolean inMemory = TABLES.take(bytes);
+        try (Arena arena = Arena.ofConfined();
+                FileChannel index = FileChannel.open(indexPath, READ, WRITE, CREATE, TRUNCATE_EXISTING)) {
+            long start = SealedBase.writeHeader(index, blocks, bytes);
+            MemorySegment table =
+                    inMemory ? arena.allocate(bytes, BaseSlots.SLOT_BYTES) : mapZeros(index, start, bytes, arena);
+            new BaseIndexer(file.path(), expected, table).fill(blocks, known);
+            if (inMemory) {
+                for (long at = 0; at < bytes; at += SLICE_BYTES) {
+                    Disk.write(
+                            index,
+                            table.asSlice(at, Math.min(SLICE_BYTES, bytes - at)).asByteBuffer(),
+                            start + at);
+                }
+            } else {
+                table.force();
+            }
+        } catch (IOException e) {
+            throw Failures.io("write", indexPath, e);
+        } finally {
+            TABLES.giveBack(inMemory ? bytes : 0);
         }
+    }
+
+    /** Writing them first makes a full disk an error here, and not a fault in the middle of the build. */
+    private static MemorySegment mapZeros(FileChannel index, long start, long bytes, Arena arena) throws IOException {
+        ByteBuffer zeros = ByteBuffer.allocate(SLICE_BYTES);
+        for (long at = 0; at < bytes; at += SLICE_BYTES) {
+            Disk.write(index, zeros.clear().limit((int) Math.min(SLICE_BYTES, bytes - at)), start + at);
+        }
+        return index.map(FileChannel.MapMode.READ_WRITE, start, bytes, arena);
     }
 
     /** A manifest that overstates its keys must not size the table. */
@@ -86,19 +135,35 @@ final class BaseIndexer {
             if (homeWasTaken[i] || slots.place(slots.home(hash)) != 0) {
                 refuseDuplicate(hash, position);
             }
-            slots.insert(hash, position, block.sizes[first + i]);
+            probes += slots.insert(hash, position, block.sizes[first + i]);
             position += block.sizes[first + i];
+        }
+        if (probes > SPARE_PROBES + PROBES_PER_KEY * found.keys()) {
+            throw BadPushException.because("More than 10,000 keys of a partition share a hash, or nearly so");
         }
         return position;
     }
 
     private void refuseDuplicate(long hash, long position) {
-        for (long slot = slots.find(hash, slots.home(hash)); slot >= 0; slot = slots.find(hash, slots.next(slot))) {
-            byte[] key = keyAt(position);
-            if (Arrays.equals(key, keyAt(BaseSlots.position(slots.place(slot))))) {
-                throw BadPushException.duplicate(key);
+        long slot = slots.find(hash, slots.home(hash));
+        if (slot < 0) {
+            return;
+        }
+        if (fingerprints.size() > FINGERPRINTS_KEPT) {
+            fingerprints.clear();
+        }
+        long fingerprint = fingerprintAt(position);
+        for (; slot >= 0; slot = slots.find(hash, slots.next(slot))) {
+            long other = BaseSlots.position(slots.place(slot));
+            if (fingerprintAt(other) == fingerprint && Arrays.equals(keyAt(position), keyAt(other))) {
+                throw BadPushException.duplicate(keyAt(position));
             }
         }
+    }
+
+    private long fingerprintAt(long position) {
+        return fingerprints.computeIfAbsent(
+                position, at -> Hashing.sha256().hashBytes(keyAt(at)).asLong());
     }
 
     private byte[] keyAt(long position) {

@@ -87,12 +87,15 @@ final class BaseSlots {
         }
     }
 
-    void insert(long hash, long position, int size) {
+    /** Returns how many slots it had to pass. */
+    long insert(long hash, long position, int size) {
         long slot = home(hash);
-        while (place(slot) != 0) {
+        long passed = 0;
+        for (; place(slot) != 0; passed++) {
             slot = next(slot);
         }
         set(slot, position << SIZE_BITS | size, hash);
+        return passed;
     }
 
     private void set(long slot, long place, long hash) {

@@ -4,11 +4,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Says where in a file to start reading for a log offset. It knows one frame in every 32 KiB, and each of the last
- * few, which followers ask for. Thread-safe.
+ * Says where in a file to start reading for a log offset. It knows each of the last few frames, which followers ask
+ * for, and of the others one in every 32 KiB. That thins out to one in every MiB as the file grows. Thread-safe.
  */
 final class FrameDirectory {
-    private static final int SPACING_BYTES = 32 << 10;
+    private static final int NARROWEST_BYTES = 32 << 10;
+    private static final int WIDEST_BYTES = 1 << 20;
     private static final int RECENT_FRAMES = 16;
 
     private long[] offsets = new long[RECENT_FRAMES];
@@ -17,7 +18,7 @@ final class FrameDirectory {
 
     synchronized void add(long offset, long position) {
         int aged = count - RECENT_FRAMES;
-        if (aged > 0 && positions[aged] - positions[aged - 1] < SPACING_BYTES) {
+        if (aged > 0 && positions[aged] - positions[aged - 1] < spacingAt(positions[aged - 1])) {
             System.arraycopy(offsets, aged + 1, offsets, aged, RECENT_FRAMES - 1);
             System.arraycopy(positions, aged + 1, positions, aged, RECENT_FRAMES - 1);
             count--;
@@ -28,6 +29,10 @@ final class FrameDirectory {
         }
         offsets[count] = offset;
         positions[count++] = position;
+    }
+
+    private static long spacingAt(long position) {
+        return Math.clamp(position >> 10, NARROWEST_BYTES, WIDEST_BYTES);
     }
 
     /** The start of a frame at or before the one that covers the offset. */

@@ -1,12 +1,9 @@
 package dev.tarn.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -23,30 +20,24 @@ record SealedBase(
         implements AutoCloseable {
 
     private static final int FIXED_BYTES = Frame.HEADER_BYTES + 3 * Long.BYTES + Integer.BYTES;
-    private static final int SLICE_BYTES = 1 << 30;
+    /** All partitions of a push count the same attempts, one for each of perhaps thousands of tasks. */
+    private static final Interner<ImmutableSet<Long>> ATTEMPTS = Interners.newWeakInterner();
 
-    static void writeIndex(
-            Path path, FrameFile blocks, long endOffset, ImmutableSet<Long> attempts, MemorySegment slots) {
-        int size =
-                FIXED_BYTES + attempts.size() * Long.BYTES + blocks.directory().encodedBytes();
+    /** Starts an index file, and returns where its slots go. */
+    static long writeHeader(FileChannel index, CountedBlocks counted, long slotBytes) throws IOException {
+        FrameFile blocks = counted.file();
+        int size = FIXED_BYTES
+                + counted.attempts().size() * Long.BYTES
+                + blocks.directory().encodedBytes();
         byte[] frame = new byte[size];
         ByteBuffer header = payload(frame);
-        header.putLong(blocks.size()).putLong(endOffset).putLong(slots.byteSize());
-        header.putInt(attempts.size());
-        attempts.forEach(header::putLong);
+        header.putLong(blocks.size()).putLong(counted.endOffset()).putLong(slotBytes);
+        header.putInt(counted.attempts().size());
+        counted.attempts().forEach(header::putLong);
         blocks.directory().encode(header);
-        try (FileChannel channel = FileChannel.open(path, WRITE, CREATE, TRUNCATE_EXISTING)) {
-            Disk.write(
-                    channel,
-                    ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()),
-                    0);
-            for (long at = 0; at < slots.byteSize(); at += SLICE_BYTES) {
-                long length = Math.min(SLICE_BYTES, slots.byteSize() - at);
-                Disk.write(channel, slots.asSlice(at, length).asByteBuffer(), slotsStart(size) + at);
-            }
-        } catch (IOException e) {
-            throw Failures.io("write", path, e);
-        }
+        Disk.write(
+                index, ByteBuffer.wrap(Frame.stamp(frame, size, 0, blocks.to()).bytes()), 0);
+        return slotsStart(size);
     }
 
     /** Reads only the index's header: slots and entries are checked as they are used. */
@@ -75,7 +66,7 @@ record SealedBase(
         Mapping data = new Mapping(blocksPath, dataBytes);
         Mapping index = new Mapping(indexPath, indexBytes);
         BaseSlots slots = new BaseSlots(index.memory().asSlice(slotsStart));
-        return new SealedBase(blocks, endOffset, attempts.build(), data, index, slots);
+        return new SealedBase(blocks, endOffset, ATTEMPTS.intern(attempts.build()), data, index, slots);
     }
 
     /** Where a slot lies in the index file, which the slots end. */
