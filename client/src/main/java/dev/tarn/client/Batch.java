@@ -1,7 +1,7 @@
 package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.View;
 import java.util.List;
@@ -28,9 +28,9 @@ final class Batch {
         keys = encoded.toArray(new byte[encoded.size()][]);
         partitions = new int[keys.length];
         minPositions = new long[keys.length];
-        int partitionCount = dataset.getSpec().getPartitions();
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         for (int i = 0; i < keys.length; i++) {
-            partitions[i] = KeyHash.partition(KeyHash.of(keys[i]), partitionCount);
+            partitions[i] = placement.partition(keys[i]);
         }
         Session session = request.session();
         versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import dev.tarn.client.ReadCache.Entry;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +36,10 @@ final class CachedRead {
         keys = whole.keys().apply(dataset);
         hashes = new long[keys.size()];
         partitions = new int[keys.size()];
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         for (int i = 0; i < hashes.length; i++) {
             hashes[i] = KeyHash.of(keys.get(i));
-            partitions[i] = KeyHash.partition(hashes[i], dataset.getSpec().getPartitions());
+            partitions[i] = placement.partition(keys.get(i), 0, keys.get(i).length, hashes[i]);
         }
         minPositions = new long[keys.size()];
         long[] keyFloors = new long[keys.size()];

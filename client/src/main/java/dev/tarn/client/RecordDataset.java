@@ -92,6 +92,25 @@ public final class RecordDataset {
         });
     }
 
+    /** Reads one vector field of each key into a single array of floats. Servers send only that field. */
+    public Vectors getVectors(List<?> keys, String field) {
+        return await(getVectorsAsync(keys, field, ReadOptions.DEFAULT));
+    }
+
+    public CompletableFuture<Vectors> getVectorsAsync(List<?> keys, String field, ReadOptions options) {
+        List<String> names = List.of(field);
+        return read(keys, new View.Fields(names), options).thenApply(raw -> {
+            ValueReader vectors = codec(raw.dataset()).values().reader(names);
+            var unused = vectors.vectorField(field);
+            return Vectors.of(raw, vectors, field);
+        });
+    }
+
+    /** One key's vector, or null if the key is absent or its vector is null or empty. */
+    public float @Nullable [] getVector(Object key, String field) {
+        return getVectors(Collections.singletonList(key), field).get(0);
+    }
+
     /** Has the servers score each key's vector field against the query. See {@link Scores#top}. */
     public Scores score(List<?> keys, String field, View.Metric metric, float[] query) {
         return await(scoreAsync(keys, field, metric, query, ReadOptions.DEFAULT));

@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.batch.Coding;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ public record PushTarget(
         @Nullable ByteString dictionary) implements Serializable {
     public PushTarget(long datasetId, long pushId, int partitions) {
         this(datasetId, pushId, partitions, null);
+    }
+
+    public KeyPlacement placement() {
+        return new KeyPlacement(partitions, 0);
     }
 
     Coding coding() {

@@ -18,8 +18,9 @@ import org.apache.avro.Schema;
  * registered only once all rows have passed. So a bad file leaves no schema behind, which could never be taken back.
  */
 public final class SchemaPlan {
-    private final int registered;
     private final Dataset planned;
+    private final Dataset before;
+    private final Map<Schema, String> inputs;
 
     /** Refuses a schema that doesn't fit the dataset, with the name that the map gives for its origin. */
     public SchemaPlan(Dataset dataset, Map<Schema, String> inputs) {
@@ -31,7 +32,8 @@ public final class SchemaPlan {
                 throw new TarnException(e.code(), input.getValue() + ": " + e.getMessage(), e);
             }
         }
-        this.registered = dataset.getSchemasCount();
+        this.before = dataset;
+        this.inputs = inputs;
         this.planned = extended;
     }
 
@@ -48,6 +50,20 @@ public final class SchemaPlan {
         return planned;
     }
 
+    /**
+     * Refuses an input with a column that the dataset's schema has dropped, since reads would never show it. Text has no
+     * schema of its own, so encode its rows with {@link DatasetCodec#newestOnly}.
+     */
+    public void requireShown() {
+        DatasetCodec codec = DatasetCodec.of(before);
+        inputs.forEach((input, origin) -> codec.schemas().findRemoved(input).ifPresent(column -> {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    origin + ": Field '" + column + "' was removed from the dataset's schema, so reads would not show"
+                            + " it. Leave it out, bring it back with `tarn dataset schema`, or confirm the push");
+        }));
+    }
+
     /** For {@code RawDataset.writeAsync}: writes that were encoded for this dataset, and fit no other of its name. */
     public Function<Dataset, List<Write>> guard(List<Write> writes) {
         return now -> {
@@ -61,7 +77,7 @@ public final class SchemaPlan {
     /** Call it before the push is sealed, or the writes are sent. Blocks. */
     public void register(Admin admin) {
         List<String> schemas = planned.getSchemasList();
-        for (int index = registered; index < schemas.size(); index++) {
+        for (int index = before.getSchemasCount(); index < schemas.size(); index++) {
             Dataset now = TarnClient.await(admin.addSchema(planned.getSpec().getName(), schemas.get(index)));
             if (now.getSchemasList().indexOf(schemas.get(index)) != index) {
                 throw new TarnException(

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.Log;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.Coding;
@@ -28,6 +28,7 @@ public final class TaskWriter {
     private static final CompletableFuture<Void> ROOM = CompletableFuture.completedFuture(null);
 
     private final BlockSender sender;
+    private final KeyPlacement placement;
     private final Coding coding;
     private final long attempt;
     private final long blockBytes;
@@ -46,18 +47,27 @@ public final class TaskWriter {
      * @param memoryBytes about the most that it holds
      */
     public TaskWriter(Log log, PushTarget target, long attempt, long memoryBytes) {
-        this(new BlockSender(log, target, memoryBytes / 2), target, attempt, memoryBytes / 2);
+        this(log, target, attempt, memoryBytes, target.partitions());
+    }
+
+    /** The same, for keys that fall in only so many of the partitions, which leaves it room for larger blocks. */
+    public TaskWriter(Log log, PushTarget target, long attempt, long memoryBytes, int partitions) {
+        this(new BlockSender(log, target, memoryBytes / 2), target, attempt, memoryBytes / 2, partitions);
     }
 
     TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes) {
-        int partitions = target.partitions();
+        this(sender, target, attempt, bufferBytes, target.partitions());
+    }
+
+    private TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes, int partitions) {
+        this.placement = target.placement();
         this.coding = target.coding();
         this.sender = sender;
         this.attempt = attempt;
         // Blocks shrink as partitions grow in number. A builder's array is up to twice its content.
         this.blockBytes = bufferBytes / partitions / 2;
-        this.blocks = new BlockBuilder[partitions];
-        this.endOffsets = new AtomicLongArray(partitions);
+        this.blocks = new BlockBuilder[target.partitions()];
+        this.endOffsets = new AtomicLongArray(target.partitions());
     }
 
     /** Adds an entry, and waits while the log is behind. */
@@ -74,7 +84,7 @@ public final class TaskWriter {
         if (allSaved.isCompletedExceptionally()) {
             return allSaved.copy();
         }
-        int partition = KeyHash.partition(KeyHash.of(key), blocks.length);
+        int partition = placement.partition(key);
         BlockBuilder block = blocks[partition];
         if (block == null) {
             block = new BlockBuilder(attempt);

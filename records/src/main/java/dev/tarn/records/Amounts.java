@@ -17,12 +17,8 @@ final class Amounts {
     static byte[] encode(Schema.Field field, @Nullable Object given) {
         boolean whole = isWhole(field);
         Sink out = new Sink();
-        Object value = given instanceof Untyped text ? text.as(field.schema()) : given;
-        try {
-            Scalars.write(Schema.create(whole ? Schema.Type.LONG : Schema.Type.DOUBLE), null, value, out);
-        } catch (Misfit e) {
-            throw e.in(field.name());
-        }
+        Schema type = Schema.create(whole ? Schema.Type.LONG : Schema.Type.DOUBLE);
+        new Encoder(out).writeField(field.name(), type, given);
         Cursor in = new Cursor(out.toBytes());
         byte[] amount = Longs.toByteArray(whole ? in.readLong() : Double.doubleToLongBits(in.readDouble()));
         validate(field, ByteBuffer.wrap(amount));

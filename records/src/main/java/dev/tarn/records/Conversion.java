@@ -22,7 +22,7 @@ final class Conversion {
                     case ENUM, UUID -> target == Kind.STRING;
                     case STRING -> target == Kind.ENUM || target == Kind.UUID || target.isTemporal();
                     case BYTES -> target == Kind.FIXED || target == Kind.STRING;
-                    case FIXED -> target == Kind.BYTES;
+                    case FIXED -> target == (Times.isInterval(from) ? Kind.DURATION : Kind.BYTES);
                     default -> false;
                 };
     }
@@ -159,6 +159,9 @@ final class Conversion {
     }
 
     static Misfit mismatch(Schema from, Schema target) {
+        if (Types.isUntyped(target)) {
+            return Misfit.untyped();
+        }
         return new Misfit("is " + Types.describe(from) + ", but the dataset has " + Types.describe(target));
     }
 }

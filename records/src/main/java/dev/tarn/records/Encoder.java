@@ -41,11 +41,19 @@ final class Encoder {
         this.takesQuotedIntegers = takesQuotedIntegers;
     }
 
-    void writeField(Schema.Field field, @Nullable Schema source, @Nullable Object value) {
+    void writeField(String name, Schema type, @Nullable Object value) {
+        if (value instanceof Typed typed) {
+            writeField(name, type, typed.type(), typed.value());
+        } else {
+            writeField(name, type, null, value);
+        }
+    }
+
+    private void writeField(String name, Schema type, @Nullable Schema source, @Nullable Object value) {
         try {
-            write(field.schema(), source, value);
+            write(type, source, value);
         } catch (Misfit e) {
-            throw e.in(field.name());
+            throw e.in(name);
         }
     }
 
@@ -76,7 +84,7 @@ final class Encoder {
             if (values[field.pos()] == OMITTED) {
                 Defaults.write(field, out);
             } else {
-                writeField(field, sources[field.pos()], values[field.pos()]);
+                writeField(field.name(), field.schema(), sources[field.pos()], values[field.pos()]);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.tarn.records;
 
-import java.util.Set;
 import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 
@@ -28,14 +27,12 @@ enum Kind {
     LOCAL_TIMESTAMP,
     DURATION;
 
-    private static final Set<String> DURATIONS = Set.of("duration-millis", "duration-micros", "duration-nanos");
-
     static Kind of(Schema schema) {
         LogicalType logical = schema.getLogicalType();
         if (logical == null) {
-            String unknown =
-                    schema.getType() == Schema.Type.LONG ? schema.getProp(LogicalType.LOGICAL_TYPE_PROP) : null;
-            return unknown != null && DURATIONS.contains(unknown) ? DURATION : plain(schema);
+            return schema.getType() == Schema.Type.LONG && Times.durationUnit(schema) != null
+                    ? DURATION
+                    : plain(schema);
         }
         return switch (logical.getName()) {
             case "decimal" -> DECIMAL;

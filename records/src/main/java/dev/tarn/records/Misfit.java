@@ -26,7 +26,14 @@ final class Misfit extends TarnException {
     }
 
     static Misfit expected(Schema schema, @Nullable Object value) {
-        return new Misfit("expects " + Types.describe(schema) + ", not " + show(value));
+        return Types.isUntyped(schema)
+                ? untyped()
+                : new Misfit("expects " + Types.describe(schema) + ", not " + show(value));
+    }
+
+    static Misfit untyped() {
+        return new Misfit("has only been null so far, and has no type. Push or write a file that has values for it, or"
+                + " register its type with `tarn dataset schema`");
     }
 
     static Misfit unknownField(Schema record, String name) {

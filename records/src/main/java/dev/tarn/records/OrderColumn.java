@@ -18,9 +18,9 @@ public final class OrderColumn {
         this.name = name;
     }
 
-    /** Refuses a schema, given as text, in which the column is missing, or can't be ordered. */
-    public void check(String schema) {
-        Schema.Field field = schemas.withoutKey(Schemas.parse(schema)).getField(name);
+    /** Refuses a value's schema in which the column is missing, or can't be ordered. */
+    static void check(Schema value, String name) {
+        Schema.Field field = value.getField(name);
         if (field == null) {
             throw new Misfit("orders the dataset's writes, so the schema needs it, outside the key").in(name);
         }
@@ -53,7 +53,7 @@ public final class OrderColumn {
     public long of(@Nullable Object value) {
         Schema.Field field = schemas.field(schemas.currentId(), name);
         Sink out = new Sink();
-        new Encoder(out).writeField(field, null, value);
+        new Encoder(out).writeField(name, field.schema(), value);
         return read(field.schema(), new Cursor(out.toBytes()))
                 .orElseThrow(
                         () -> new Misfit("orders the dataset's writes, and can't be " + Misfit.show(value)).in(name));

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import dev.tarn.proto.FieldUpdates;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 
@@ -18,7 +20,12 @@ public sealed interface Row {
     byte[] value(DatasetCodec codec);
 
     /** A partial update that sets the row's own columns, and keeps the others. */
-    FieldUpdates update(DatasetCodec codec);
+    default FieldUpdates update(DatasetCodec codec) {
+        return codec.updates().fromRow(columns());
+    }
+
+    /** In their order. Each is a JSON node or a {@link Typed} cell. */
+    Map<String, Object> columns();
 
     /** From Parquet, Avro or Spark. */
     record Avro(GenericRecord fields) implements Row {
@@ -45,8 +52,12 @@ public sealed interface Row {
         }
 
         @Override
-        public FieldUpdates update(DatasetCodec codec) {
-            return codec.updates().fromRow(fields);
+        public Map<String, Object> columns() {
+            Map<String, Object> columns = new LinkedHashMap<>();
+            for (Schema.Field field : fields.getSchema().getFields()) {
+                columns.put(field.name(), new Typed(field.schema(), fields.get(field.pos())));
+            }
+            return columns;
         }
 
         private GenericRecord opaque() {
@@ -74,8 +85,10 @@ public sealed interface Row {
         }
 
         @Override
-        public FieldUpdates update(DatasetCodec codec) {
-            return codec.updates().fromJsonRow(fields);
+        public Map<String, Object> columns() {
+            Map<String, Object> columns = new LinkedHashMap<>();
+            ValueCodec.fieldNames(fields).forEach(name -> columns.put(name, fields.get(name)));
+            return columns;
         }
 
         private JsonNode opaque() {

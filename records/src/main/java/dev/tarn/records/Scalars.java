@@ -40,7 +40,7 @@ final class Scalars {
         boolean isJson = given instanceof JsonNode;
         Object meant = value;
         try {
-            meant = source == null ? value : meaning(source, value);
+            meant = source == null ? value : meaning(source, kind, value);
             if (kind == Kind.DECIMAL && meant instanceof CharSequence) {
                 meant = Numbers.toDecimal(meant);
                 Numbers.checkNotRounded(kind, meant, true);
@@ -75,15 +75,15 @@ final class Scalars {
         }
     }
 
-    /** The number or the UUID that bytes of the source's type stand for. Anything else is as it is. */
-    static Object meaning(Schema source, Object value) {
+    /** The number, UUID or duration that bytes of the source's type stand for. Anything else is as it is. */
+    private static Object meaning(Schema source, Kind target, Object value) {
         if (!isBinary(value)) {
             return value;
         }
         return switch (Kind.of(source)) {
             case DECIMAL -> toDecimal(source, binary(value));
             case UUID -> toUuid(binary(value));
-            default -> value;
+            default -> target == Kind.DURATION ? Times.fromInterval(binary(value)) : value;
         };
     }
 

@@ -20,15 +20,18 @@ final class SchemaMerger {
     private final Set<String> definedNames = new HashSet<>();
     private final Set<String> givenNames = new HashSet<>();
     private final Map<String, Integer> lastNumbers = new HashMap<>();
+    private final boolean storesIntervals;
 
-    private SchemaMerger(Schema registered, Schema input) {
+    private SchemaMerger(Schema registered, Schema input, boolean storesIntervals) {
+        this.storesIntervals = storesIntervals;
         Stream.concat(Types.all(registered).stream(), Types.all(input).stream())
                 .filter(Types::isNamed)
                 .forEach(type -> givenNames.add(type.getFullName()));
     }
 
     /** A dataset's first schema: the input's, with the key columns spelt as the dataset has them. */
-    static Schema first(Schema input, List<String> keyColumns) {
+    static Schema first(Schema given, List<String> keyColumns) {
+        Schema input = asStored(given);
         Map<String, String> names = new HashMap<>();
         for (String column : keyColumns) {
             Schema.Field field = Names.find(input, column);
@@ -48,8 +51,16 @@ final class SchemaMerger {
                                 .toList());
     }
 
-    static Schema merge(Schema registered, Schema input) {
-        return Types.unchecked(() -> new SchemaMerger(registered, input).mergeBranch(registered, input));
+    static Schema merge(Schema registered, Schema given) {
+        Schema input = asStored(given);
+        return Types.unchecked(() -> new SchemaMerger(registered, input, false).mergeBranch(registered, input));
+    }
+
+    /** Avro's 12-byte durations would read as base64, so a new column of them counts milliseconds. */
+    private static Schema asStored(Schema input) {
+        return Types.all(input).stream().anyMatch(Times::isInterval)
+                ? Types.unchecked(() -> new SchemaMerger(input, input, true).mergeBranch(input, input))
+                : input;
     }
 
     private Schema mergeType(Schema registered, Schema input) {
@@ -80,7 +91,8 @@ final class SchemaMerger {
                 withProperties(
                         registered, Schema.createMap(mergeType(registered.getValueType(), input.getValueType())));
             case RECORD -> define(record(registered, registered.getFullName(), fields(registered, input)));
-            case ENUM, FIXED -> define(registered);
+            case ENUM, FIXED ->
+                storesIntervals && Times.isInterval(registered) ? Times.storedInterval() : define(registered);
             default -> registered;
         };
     }

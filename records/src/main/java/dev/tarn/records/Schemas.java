@@ -35,6 +35,7 @@ public final class Schemas {
 
     private final String dataset;
     private final List<String> keyColumns;
+    private final String orderBy;
     private final List<String> texts;
     private final boolean newestOnly;
     private final PerSchema<Parsed> parsed;
@@ -51,6 +52,7 @@ public final class Schemas {
     Schemas(DatasetSpec spec, List<String> registered, boolean newestOnly) {
         dataset = spec.getName();
         keyColumns = List.copyOf(spec.getKeyColumnsList());
+        orderBy = spec.getOrderBy();
         texts = registered;
         this.newestOnly = newestOnly;
         parsed = new PerSchema<>(texts.size(), this::load);
@@ -125,6 +127,9 @@ public final class Schemas {
         SchemaRules.checkNew(next);
         SchemaRules.checkKey(keyColumns, next, currentId() == 0 ? next : newestRow());
         Schema value = withoutKey(next);
+        if (!orderBy.isEmpty()) {
+            OrderColumn.check(value, orderBy);
+        }
         Supplier<Set<String>> used = Suppliers.memoize(this::allFieldNames);
         usableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
@@ -141,6 +146,22 @@ public final class Schemas {
         if (!passes(() -> rule.accept(next)) && (id == currentId() || passes(() -> rule.accept(newestValue())))) {
             rule.accept(next);
         }
+    }
+
+    /**
+     * The text to register so that a schema becomes the newest. Registering a text that the dataset has changes nothing,
+     * so an earlier schema comes back with a space added.
+     */
+    public String asNewest(String text) {
+        if (!texts.isEmpty() && texts.get(texts.size() - 1).strip().equals(text.strip())) {
+            return texts.get(texts.size() - 1);
+        }
+        Set<String> taken = Set.copyOf(texts);
+        StringBuilder distinct = new StringBuilder(text);
+        while (taken.contains(distinct.toString())) {
+            distinct.append(' ');
+        }
+        return distinct.toString();
     }
 
     /**

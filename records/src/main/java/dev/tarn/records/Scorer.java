@@ -31,11 +31,7 @@ final class Scorer implements ViewFunction {
         field = schemas.field(schemas.currentId(), score.field());
         query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;
-        if (!isVector(Types.nonNull(field.schema()))) {
-            throw new Misfit(
-                            "is " + Types.describe(field.schema()) + "; only an array of float or double can be scored")
-                    .in(field.name());
-        }
+        FloatVectors.check(field);
         double squares = 0;
         for (int i = 0; i < query.length; i++) {
             query[i] = score.query()[i];
@@ -45,14 +41,6 @@ final class Scorer implements ViewFunction {
         if (query.length == 0 || !Double.isFinite(queryNorm)) {
             throw new Misfit("The query must be a vector of finite numbers");
         }
-    }
-
-    private static boolean isVector(Schema type) {
-        if (type.getType() != Schema.Type.ARRAY) {
-            return false;
-        }
-        Schema.Type element = Types.nonNull(type.getElementType()).getType();
-        return element == Schema.Type.FLOAT || element == Schema.Type.DOUBLE;
     }
 
     @Override

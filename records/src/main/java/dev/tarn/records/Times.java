@@ -1,6 +1,8 @@
 package dev.tarn.records;
 
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,9 +19,12 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Dates, times and durations: a count of the type's units in Avro, ISO-8601 in JSON. */
 public final class Times {
@@ -28,6 +33,7 @@ public final class Times {
     private static final long DAYS_NEAR_EPOCH = 60;
     private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int MAX_TEXT_CHARS = 100;
+    private static final Set<String> DURATIONS = Set.of("duration-millis", "duration-micros", "duration-nanos");
 
     /** ISO-8601, and as warehouses write it: a space for the T, and a zone such as " UTC", " -0800" or "+01". */
     private static final DateTimeFormatter DATE_TIME = new DateTimeFormatterBuilder()
@@ -59,6 +65,30 @@ public final class Times {
         return LocalDate.from(parsed)
                 .atTime(Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT))
                 .toInstant(Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC));
+    }
+
+    /**
+     * The time in a cell of a {@link Row}: text as for {@link #parseInstant}, or a date or timestamp with its type. A bare
+     * number is refused, since it doesn't name its unit.
+     */
+    public static Instant toInstant(@Nullable Object cell) {
+        Object value = cell instanceof Typed typed ? typed.value() : Scalars.unwrap(cell);
+        Schema type = cell instanceof Typed typed ? Encoder.branchOf(typed.type(), value) : null;
+        try {
+            if (type != null && value instanceof Number units && Kind.of(type).isTemporal()) {
+                return parseInstant(toText(type, units.longValue()));
+            } else if (value instanceof CharSequence text) {
+                return parseInstant(text.toString());
+            }
+        } catch (DateTimeException e) {
+            throw notATime(value);
+        }
+        throw notATime(value);
+    }
+
+    private static Misfit notATime(@Nullable Object value) {
+        return new Misfit(
+                "Expected a timestamp, or an ISO-8601 time such as 2030-01-31T02:00:00Z, not " + Misfit.show(value));
     }
 
     /** Takes a java.time value, its text, or a bare count. A fraction finer than the unit is refused. */
@@ -175,10 +205,44 @@ public final class Times {
                 .longValueExact();
     }
 
-    /** The name of a time's logical type. Avro knows no durations in a long, so theirs is only a property. */
+    /** The name of a time's logical type. */
     static String unit(Schema schema) {
         LogicalType known = schema.getLogicalType();
-        return known != null ? known.getName() : schema.getProp(LogicalType.LOGICAL_TYPE_PROP);
+        return known != null ? known.getName() : Objects.requireNonNull(durationUnit(schema));
+    }
+
+    /** Avro knows no durations in a long, so only a property marks one: Tarn's, or Spark's. Null for any other long. */
+    static @Nullable String durationUnit(Schema schema) {
+        if (!schema.hasProps()) {
+            return null;
+        }
+        String own = schema.getProp(LogicalType.LOGICAL_TYPE_PROP);
+        if (own != null) {
+            return DURATIONS.contains(own) ? own : null;
+        }
+        String spark = schema.getProp("spark.sql.catalyst.type");
+        return spark != null && spark.startsWith("interval ") ? "duration-micros" : null;
+    }
+
+    /** Avro's own duration: 12 bytes of months, days and milliseconds. */
+    static boolean isInterval(Schema schema) {
+        return schema.getLogicalType() instanceof LogicalTypes.Duration;
+    }
+
+    /** The type in which a new column of intervals is stored. */
+    static Schema storedInterval() {
+        Schema millis = Schema.create(Schema.Type.LONG);
+        millis.addProp(LogicalType.LOGICAL_TYPE_PROP, "duration-millis");
+        return millis;
+    }
+
+    static Duration fromInterval(byte[] bytes) {
+        ByteBuffer parts = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        if (parts.getInt() != 0) {
+            throw new Misfit("is a duration with months, which have no fixed length");
+        }
+        return Duration.ofDays(Integer.toUnsignedLong(parts.getInt()))
+                .plusMillis(Integer.toUnsignedLong(parts.getInt()));
     }
 
     private static long perSecond(Schema schema) {

@@ -8,12 +8,10 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.records.MixedRows.Part;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Partial updates of a record's top-level fields: new values, amounts to add, and items to append. */
@@ -24,7 +22,7 @@ public final class UpdateCodec {
     private final Schemas schemas;
 
     private interface FieldEncoder {
-        byte[] encode(Schema.Field field, String column, @Nullable Object value);
+        byte[] encode(Schema.Field field, @Nullable Object value);
     }
 
     UpdateCodec(Schemas schemas) {
@@ -35,9 +33,9 @@ public final class UpdateCodec {
         return fromJava(toMap(fields));
     }
 
-    /** Values may be Avro's generic data, plain Java values, JSON nodes or {@link Untyped} text. */
+    /** Values may be Avro's generic data, plain Java values, JSON nodes, {@link Typed} cells or {@link Untyped} text. */
     public FieldUpdates fromJava(Map<String, ?> fields) {
-        return encode(fields, (field, column, value) -> encodeValue(field, null, value, false));
+        return encode(fields, (field, value) -> encodeValue(field, value, false));
     }
 
     /** From text, as {@link Untyped} reads it. */
@@ -45,24 +43,14 @@ public final class UpdateCodec {
         return fromJava(Maps.transformValues(fields, Untyped::of));
     }
 
-    /** Sets the row's own columns, other than the key's. */
-    FieldUpdates fromRow(GenericRecord row) {
-        Schema source = row.getSchema();
-        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-        source.getFields().forEach(column -> fields.put(column.name(), row.get(column.pos())));
-        return encode(
-                withoutKey(fields),
-                (field, column, value) ->
-                        encodeValue(field, source.getField(column).schema(), value, false));
-    }
-
-    FieldUpdates fromJsonRow(JsonNode row) {
-        return encode(withoutKey(toMap(row)), (field, column, value) -> encodeValue(field, null, value, true));
+    /** Sets a row's own columns, other than the key's. */
+    FieldUpdates fromRow(Map<String, ?> columns) {
+        return encode(withoutKey(columns), (field, value) -> encodeValue(field, value, true));
     }
 
     /** The numbers to add to some fields. */
     public FieldUpdates amounts(Map<String, ?> fields) {
-        return encode(fields, (field, column, value) -> Amounts.encode(field, value));
+        return encode(fields, Amounts::encode);
     }
 
     public FieldUpdates amounts(JsonNode fields) {
@@ -71,9 +59,9 @@ public final class UpdateCodec {
 
     /** The items to append to some fields, as a list for each. */
     public FieldUpdates items(Map<String, ?> fields) {
-        FieldUpdates items = encode(fields, (field, column, value) -> {
+        FieldUpdates items = encode(fields, (field, value) -> {
             requireArray(field);
-            return encodeValue(field, null, value, false);
+            return encodeValue(field, value, false);
         });
         validateItems(items);
         return items;
@@ -167,7 +155,7 @@ public final class UpdateCodec {
             if (builder.containsFields(field.name())) {
                 throw Misfit.givenTwice(field.name());
             }
-            byte[] value = encoder.encode(field, column.getKey(), column.getValue());
+            byte[] value = encoder.encode(field, column.getValue());
             bytes += value.length;
             Limits.check("An update's size in bytes", bytes, Limits.VALUE_BYTES);
             builder.putFields(field.name(), ByteString.copyFrom(value));
@@ -177,10 +165,9 @@ public final class UpdateCodec {
         return updates;
     }
 
-    private static byte[] encodeValue(
-            Schema.Field field, @Nullable Schema source, @Nullable Object value, boolean fromFile) {
+    private static byte[] encodeValue(Schema.Field field, @Nullable Object value, boolean fromFile) {
         Sink out = new Sink();
-        new Encoder(out, fromFile).writeField(field, source, value);
+        new Encoder(out, fromFile).writeField(field.name(), field.schema(), value);
         return out.toValue();
     }
 

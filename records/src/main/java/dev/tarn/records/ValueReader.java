@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -44,6 +45,27 @@ public final class ValueReader {
         return open(value).rest();
     }
 
+    /**
+     * A vector field's elements, which may share the value's bytes. A double takes the nearest float, a null element is
+     * NaN, and a null vector is empty.
+     */
+    public FloatBuffer toFloats(byte[] value, String name) {
+        Schema.Field field = vectorField(name);
+        Cursor in = open(value);
+        in.skipFields(schema(), field.pos());
+        return FloatVectors.read(field.schema(), in);
+    }
+
+    /** Refuses a field that is missing, or is no array of float or double. */
+    public Schema.Field vectorField(String name) {
+        Schema.Field field = schema().getField(name);
+        if (field == null) {
+            throw Misfit.unknownField(schema(), name);
+        }
+        FloatVectors.check(field);
+        return field;
+    }
+
     public void writeJson(byte[] value, JsonGenerator json) throws IOException {
         if (schemas.isBytes()) {
             JsonWriter.writeBase64(value, json);
@@ -68,7 +90,7 @@ public final class ValueReader {
     }
 
     /** A cursor on the value under the reader's schema. */
-    Cursor open(byte[] value) {
+    private Cursor open(byte[] value) {
         Schema target = schema();
         Cursor in = new Cursor(value);
         int id = in.readSchemaId();

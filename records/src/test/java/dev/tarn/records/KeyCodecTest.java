@@ -70,6 +70,17 @@ class KeyCodecTest {
     }
 
     @Test
+    void aCompositeKeysTextNeverNamesAnotherKey() {
+        KeyCodec keys = codec(List.of("a", "b"), record("Row", "a 'string'", "b 'string'"))
+                .keys();
+        assertThat(keys.fromText("HQ\\\\sam,mail")).isEqualTo(keys.fromJava(List.of("HQ\\sam", "mail")));
+        assertThat(keys.fromText("[draft],[x]")).isEqualTo(keys.fromJava(List.of("[draft]", "[x]")));
+        assertRefused(() -> keys.fromText("HQ\\sam,mail"), "backslash");
+        assertRefused(() -> keys.fromText("HQ,mail\\"), "backslash");
+        assertRefused(() -> keys.fromText("[1,2]"), "JSON array of strings");
+    }
+
+    @Test
     void logicalTypesHaveOneSpelling() {
         KeyCodec keys = codec(
                         List.of("at", "id"),

@@ -55,6 +55,9 @@ class ViewTest {
                 querySquares += (double) query[i] * query[i];
             }
             byte[] value = codec.values().fromJava(Map.of("tags", Map.of("k", "v"), "v", vector));
+            float[] read = new float[length];
+            codec.values().reader().toFloats(value, "v").get(read);
+            assertThat(read).isEqualTo(vector);
             assertThat((double) score(codec, View.Metric.DOT, value, query)).isCloseTo(dot, within(1e-5));
             assertThat((double) score(codec, View.Metric.COSINE, value, query))
                     .isCloseTo(dot / Math.sqrt(vectorSquares * querySquares), within(1e-6));

@@ -1,81 +1,99 @@
 package dev.tarn.spark;
 
 import static dev.tarn.client.TarnClient.await;
-import static java.util.Objects.requireNonNull;
 
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.Sample;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.TaskResult;
 import dev.tarn.records.DatasetCodec;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.avro.Schema;
-import org.apache.spark.sql.connector.write.BatchWrite;
-import org.apache.spark.sql.connector.write.DataWriterFactory;
-import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
-import org.apache.spark.sql.connector.write.WriterCommitMessage;
-import org.apache.spark.sql.types.StructType;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.connector.write.V1Write;
+import org.apache.spark.sql.sources.InsertableRelation;
 
-/** The driver's side of a write. Spark hands it one result for each task, and those attempts alone count. */
-final class PushWrite implements BatchWrite {
-    private final WriteOptions options;
-    private final PushJob.Option[] sealOptions;
-    private final StructType rows;
-    private final Schema schema;
-    private @Nullable Running running;
-
-    private record Running(TarnPush push, SchemaPlan schemas) {}
-
-    PushWrite(WriteOptions options, StructType rows) {
-        this.options = options;
-        this.sealOptions = options.toSeal();
-        this.rows = rows;
-        this.schema = SparkType.row(rows).schema();
-    }
+/**
+ * The driver's side of a write. It is Spark's older kind of write, which alone gets the data frame before any of its
+ * stages has run: the cut must come first, and a dictionary and a shuffle need jobs of their own.
+ */
+record PushWrite(WriteOptions options) implements V1Write {
+    /** Tasks that run at a time to fill the sample. Each may bring a whole one to the driver. */
+    private static final int SAMPLING_TASKS = 4;
 
     @Override
-    public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-        TarnPush push = options.push();
-        try {
-            SchemaPlan schemas = push.plan(schema);
-            running = new Running(push, schemas);
-            return new TaskFactory(push, schemas.dataset(), rows);
-        } catch (TarnException e) {
-            push.abort(e.getMessage());
-            throw e;
+    public InsertableRelation toInsertableRelation() {
+        return (rows, overwrite) -> {
+            SparkType type = SparkType.row(rows.schema());
+            try (TarnPush push = options.push()) {
+                try {
+                    write(rows, type, push);
+                } catch (TarnException e) {
+                    push.abort(e.getMessage());
+                    throw e;
+                }
+            }
+        };
+    }
+
+    private void write(Dataset<Row> rows, SparkType type, TarnPush push) {
+        PushJob.Option[] sealOptions = options.toSeal();
+        boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
+        SchemaPlan schemas = new SchemaPlan(push.job.dataset(), Map.of(type.schema(), "The data frame"));
+        if (!confirmed) {
+            schemas.requireShown();
         }
-    }
-
-    /** Any number of attempts may finish. With a coordinator, one that died after its turn would fail the job. */
-    @Override
-    public boolean useCommitCoordinator() {
-        return false;
-    }
-
-    @Override
-    public void commit(WriterCommitMessage[] messages) {
-        Running write = requireNonNull(running);
-        List<TaskResult> results = Arrays.stream(messages)
-                .map(message -> ((TaskFactory.Finished) message).result())
-                .toList();
+        List<TaskResult> results = run(rows, new RowEncoder(schemas.dataset(), !confirmed, rows.schema()), push);
         try {
-            write.push.job.checkKeyCount(results, sealOptions);
-            write.schemas.register(write.push.client.admin());
-            write.push.succeed(await(write.push.job.commit(results, sealOptions)));
+            push.job.checkKeyCount(results, sealOptions);
+            schemas.register(push.client.admin());
+            push.succeed(await(push.job.commit(results, sealOptions)));
         } catch (DuplicateKeyException e) {
-            Object key = DatasetCodec.of(write.schemas.dataset()).keys().toJson(e.key());
+            Object key = DatasetCodec.of(schemas.dataset()).keys().toJson(e.key());
             throw new TarnException(ErrorCode.INVALID, "The data frame has the key " + key + " more than once", e);
         }
     }
 
-    @Override
-    public void abort(WriterCommitMessage[] messages) {
-        if (running != null) {
-            running.push.abort("The Spark job failed");
+    /** Spark gives one result for each task, and those attempts alone count. */
+    private List<TaskResult> run(Dataset<Row> rows, RowEncoder encoder, TarnPush push) {
+        try (StageRetries retries = new StageRetries(rows.sparkSession(), options.deterministic())) {
+            JavaRDD<Row> entries = rows.queryExecution().toRdd().toJavaRDD().mapPartitions(encoder);
+            if (options.compress()) {
+                await(push.job.compress(sample(entries)));
+            }
+            KeyPlacement placement = push.job.target().placement();
+            PartitionShuffle shuffle = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions());
+            WriteTask task = new WriteTask(push.cluster, push.region, push.job.target(), shuffle.partitionsPerTask());
+            return retries.collect(shuffle.apply(rows.sparkSession(), entries, placement::partition)
+                    .mapPartitions(task));
         }
+    }
+
+    private static Sample sample(JavaRDD<Row> entries) {
+        JavaRDD<Sample> samples = entries.mapPartitions(task -> {
+            Sample sample = new Sample();
+            boolean wantsMore = true;
+            while (wantsMore && task.hasNext()) {
+                wantsMore = sample.add(RowEncoder.value(task.next()));
+            }
+            return List.of(sample).iterator();
+        });
+        Sample all = new Sample();
+        boolean wantsMore = true;
+        for (int first = 0; wantsMore && first < samples.getNumPartitions(); first += SAMPLING_TASKS) {
+            int end = Math.min(first + SAMPLING_TASKS, samples.getNumPartitions());
+            for (List<Sample> one :
+                    samples.collectPartitions(IntStream.range(first, end).toArray())) {
+                wantsMore = all.addAll(one.get(0));
+            }
+        }
+        return all;
     }
 }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
     private static final Map<DataType, Schema> SAME_VALUE = Map.ofEntries(
+            Map.entry(DataTypes.NullType, Schema.create(Schema.Type.NULL)),
             Map.entry(DataTypes.BooleanType, Schema.create(Schema.Type.BOOLEAN)),
             Map.entry(DataTypes.ByteType, Schema.create(Schema.Type.INT)),
             Map.entry(DataTypes.ShortType, Schema.create(Schema.Type.INT)),

@@ -9,12 +9,10 @@ import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
-import dev.tarn.push.SchemaPlan;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,17 +54,8 @@ public final class TarnPush implements AutoCloseable {
     /** As a user of a secure cluster, whose files the executors must have at the same paths as the driver. */
     public static TarnPush begin(String clusterFile, @Nullable String user, String region, String dataset) {
         TarnPush push = new TarnPush(clusterFile, user, region, dataset, AsOf.NOW);
-        push.offer();
+        UNCLAIMED.put(push.id(), push);
         return push;
-    }
-
-    /** Lets one write claim it. */
-    void offer() {
-        UNCLAIMED.put(id(), this);
-    }
-
-    SchemaPlan plan(Schema rows) {
-        return new SchemaPlan(job.dataset(), Map.of(rows, "The data frame"));
     }
 
     static TarnPush claim(String id) {

@@ -1,6 +1,5 @@
 package dev.tarn.spark;
 
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -8,7 +7,6 @@ import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.catalog.TableProvider;
 import org.apache.spark.sql.connector.expressions.Transform;
-import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
@@ -37,12 +35,12 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
 
     @Override
     public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> properties) {
-        return new DatasetTable(schema, new WriteOptions(new CaseInsensitiveStringMap(properties)).compress());
+        return new DatasetTable(schema);
     }
 
     // Spark 4.0 has no other way to state a table's schema than the deprecated one.
     @SuppressWarnings("deprecation")
-    private record DatasetTable(StructType schema, boolean compress) implements SupportsWrite {
+    private record DatasetTable(StructType schema) implements SupportsWrite {
         @Override
         public String name() {
             return "tarn";
@@ -50,24 +48,23 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
 
         @Override
         public Set<TableCapability> capabilities() {
-            Set<TableCapability> capabilities = EnumSet.of(
-                    TableCapability.BATCH_WRITE, TableCapability.TRUNCATE, TableCapability.ACCEPT_ANY_SCHEMA);
-            if (compress) {
-                capabilities.add(TableCapability.V1_BATCH_WRITE);
-            }
-            return capabilities;
+            return Set.of(
+                    TableCapability.BATCH_WRITE,
+                    TableCapability.V1_BATCH_WRITE,
+                    TableCapability.TRUNCATE,
+                    TableCapability.ACCEPT_ANY_SCHEMA);
         }
 
         @Override
         public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
-            return new Builder(new WriteOptions(info.options()), info.schema(), false);
+            return new Builder(new WriteOptions(info.options()), false);
         }
     }
 
-    private record Builder(WriteOptions options, StructType schema, boolean overwrite) implements SupportsTruncate {
+    private record Builder(WriteOptions options, boolean overwrite) implements SupportsTruncate {
         @Override
         public WriteBuilder truncate() {
-            return new Builder(options, schema, true);
+            return new Builder(options, true);
         }
 
         @Override
@@ -75,16 +72,7 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
             if (!overwrite) {
                 throw new IllegalArgumentException("A push replaces a dataset's whole batch: use mode(\"overwrite\")");
             }
-            if (options.compress()) {
-                return new CompressedWrite(options);
-            }
-            BatchWrite write = new PushWrite(options, schema);
-            return new Write() {
-                @Override
-                public BatchWrite toBatch() {
-                    return write;
-                }
-            };
+            return new PushWrite(options);
         }
     }
 }

@@ -3,9 +3,7 @@ package dev.tarn.spark;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** The options of a write. A misspelt one is refused, since it might have held a push back. */
@@ -13,8 +11,9 @@ record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
 
     private static final String COMPRESS = "compress";
+    private static final String DETERMINISTIC = "deterministic";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> ALWAYS = List.of(COMPRESS, "hold", "confirm");
+    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
@@ -40,11 +39,8 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return given.getBoolean(COMPRESS, false);
     }
 
-    /** The options for writing to a push that has begun, and has its dictionary. */
-    Map<String, String> forBegun(TarnPush push) {
-        Map<String, String> options = new HashMap<>(Map.of(PUSH, push.id()));
-        Arrays.stream(toSeal()).forEach(option -> options.put(option.name(), "true"));
-        return options;
+    boolean deterministic() {
+        return given.getBoolean(DETERMINISTIC, false);
     }
 
     private String require(String option) {

@@ -1,11 +1,13 @@
 package dev.tarn.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -17,11 +19,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -30,11 +38,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Real Spark, the shaded jar and a real cluster. */
 class SparkWriteIT {
     private static final int ROWS_PER_TASK = 4_000;
     private static final Set<String> FAULTS = ConcurrentHashMap.newKeySet();
+    private static final AtomicBoolean LOST = new AtomicBoolean();
 
     private static TestCluster cluster;
     private static SparkSession spark;
@@ -160,6 +170,104 @@ class SparkWriteIT {
             assertThat(push.version()).isEqualTo(1);
         }
         assertThat(export("cut")).containsExactlyInAnyOrder("{\"id\":0,\"n\":0}", "{\"id\":1,\"n\":-2}");
+    }
+
+    @Test
+    void keysAndColumnsConvertAsTheyDoFromFiles() throws IOException {
+        create("drift");
+        writer(spark.sql("SELECT 1L id, named_struct('score', 1.5D) s, null note"), "drift")
+                .save();
+
+        writer(spark.sql("SELECT 1.00BD ID, named_struct('SCORE', 2) S, 'a' note"), "drift")
+                .save();
+
+        assertThat(export("drift")).containsExactly("{\"id\":1,\"s\":{\"score\":2.0},\"note\":\"a\"}");
+        assertThatThrownBy(writer(spark.sql("SELECT DATE'2030-01-31' id, null s, null note"), "drift")::save)
+                .hasStackTraceContaining("'id' is a key column of long, not date");
+    }
+
+    @Test
+    void manyPartitionsAreEachWrittenByOneTask() throws IOException {
+        cluster.tarn("dataset", "create", "wide", "--key", "id", "--partitions", "40");
+        Dataset<Row> rows = spark.range(0, 5000, 1, 50).toDF();
+
+        writer(rows, "wide").option("compress", true).save();
+
+        assertThat(export("wide"))
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 5000)
+                        .mapToObj(id -> "{\"id\":" + id + "}")
+                        .toList());
+    }
+
+    @Test
+    void aShuffleThatIsComputedAgainNeverLosesKeys() throws IOException {
+        create("retried");
+        List<String> checksums = List.of(
+                "spark.sql.shuffle.orderIndependentChecksum.enabled",
+                "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch");
+        try {
+            checksums.forEach(setting -> spark.conf().set(setting, false));
+            assertThatThrownBy(writer(losingAShuffle(true), "retried")::save)
+                    .hasStackTraceContaining("keys may be missing");
+            assertThat(cluster.tarn("status", "retried").get("version").asLong())
+                    .isZero();
+
+            writer(losingAShuffle(false), "retried")
+                    .option("deterministic", true)
+                    .save();
+            assertThat(export("retried")).hasSize(1000);
+        } finally {
+            checksums.forEach(spark.conf()::unset);
+        }
+        writer(losingAShuffle(false), "retried").save();
+        assertThat(export("retried")).hasSize(1000);
+    }
+
+    @Test
+    void atFullSizeATaskHasAFewWholePartitions() {
+        JavaRDD<Row> entries = spark.range(0, 100_000, 1, 4)
+                .toJavaRDD()
+                .map(id -> RowFactory.create(id.toString().getBytes(UTF_8), new byte[0]));
+        PartitionShuffle shuffle = PartitionShuffle.of(4500, 4);
+
+        List<Long> partitionsOfEachTask = shuffle.apply(spark, entries, SparkWriteIT::partition)
+                .glom()
+                .map(task -> task.stream()
+                        .map(entry -> partition(RowEncoder.key(entry)))
+                        .distinct()
+                        .count())
+                .collect();
+
+        assertThat(partitionsOfEachTask).hasSize(141).allMatch(count -> count == 31 || count == 32);
+        assertThat(partitionsOfEachTask.stream().mapToLong(count -> count).sum())
+                .isEqualTo(4500);
+    }
+
+    private static int partition(byte[] key) {
+        return Integer.parseInt(new String(key, UTF_8)) % 4500;
+    }
+
+    /** The last task reports the first mapper's output lost. If it drifts, that mapper then sends its rows elsewhere. */
+    private static Dataset<Row> losingAShuffle(boolean drifts) {
+        LOST.set(false);
+        UDF1<Long, Long> bucket = id -> drifts && LOST.get() ? 0 : id;
+        UDF1<Long, Long> lose = id -> {
+            if (TaskContext.getPartitionId() == 3 && LOST.compareAndSet(false, true)) {
+                MapOutputTrackerMaster outputs =
+                        (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+                int shuffle = Streams.stream(CollectionConverters.asJava(
+                                outputs.shuffleStatuses().keys()))
+                        .mapToInt(Integer.class::cast)
+                        .max()
+                        .orElseThrow();
+                throw new FetchFailedException(
+                        SparkEnv.get().blockManager().shuffleServerId(), shuffle, 0, 0, 3, "injected", null);
+            }
+            return id;
+        };
+        return spark.range(0, 1000, 1, 4)
+                .repartition(4, udf(bucket, DataTypes.LongType).apply(col("id")))
+                .select(udf(lose, DataTypes.LongType).apply(col("id")).as("id"));
     }
 
     @Test

@@ -103,7 +103,9 @@ final class BatchRead {
     }
 
     private int admit(int key) {
-        Held held = partitions.find(source(), KeyHash.partition(hashes[key], source().partitions()), request.version());
+        int partition = source().placement()
+                .partition(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
+        Held held = partitions.find(source(), partition, request.version());
         if (held == null) {
             return refused(partitions.refusal());
         }

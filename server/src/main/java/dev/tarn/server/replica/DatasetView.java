@@ -2,6 +2,7 @@ package dev.tarn.server.replica;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.records.DatasetCodec;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class DatasetView {
     private final Dataset dataset;
     private final DatasetCodec codec;
+    private final KeyPlacement placement;
     private final long currentVersion;
     private final @Nullable Replica[] replicas;
     /** By version, and shared with later views. Only the current version's advances. */
@@ -22,6 +24,7 @@ public final class DatasetView {
     DatasetView(Dataset dataset, Collection<Replica> held, @Nullable DatasetView previous) {
         this.dataset = dataset;
         codec = DatasetCodec.of(dataset);
+        placement = KeyPlacement.of(dataset.getSpec());
         currentVersion = States.currentVersion(dataset).getNumber();
         replicas = new Replica[dataset.getSpec().getPartitions()];
         held.forEach(replica -> replicas[replica.id().partition()] = replica);
@@ -44,6 +47,10 @@ public final class DatasetView {
 
     public DatasetCodec codec() {
         return codec;
+    }
+
+    public KeyPlacement placement() {
+        return placement;
     }
 
     public long currentVersion() {

@@ -1,0 +1,41 @@
+package dev.tarn.protocol;
+
+import dev.tarn.proto.DatasetSpec;
+import java.io.Serializable;
+
+/**
+ * Which partition of a dataset a key is in.
+ *
+ * @param columns how many leading key columns decide it, so that keys that share them are read together; 0 is all
+ */
+public record KeyPlacement(int partitions, int columns) implements Serializable {
+    public static KeyPlacement of(DatasetSpec spec) {
+        return new KeyPlacement(spec.getPartitions(), 0);
+    }
+
+    public int partition(byte[] key) {
+        return partitionOfPrefix(key, 0, key.length);
+    }
+
+    /** For a caller that has the {@link KeyHash} of the whole key already. */
+    public int partition(byte[] bytes, int offset, int length, long keyHash) {
+        return columns == 0 ? KeyHash.partition(keyHash, partitions) : partitionOfPrefix(bytes, offset, length);
+    }
+
+    private int partitionOfPrefix(byte[] bytes, int offset, int length) {
+        return KeyHash.partition(KeyHash.of(bytes, offset, prefixLength(bytes, offset, length)), partitions);
+    }
+
+    /** A composite key's columns are joined by commas, and a backslash escapes the byte after it. */
+    private int prefixLength(byte[] bytes, int offset, int length) {
+        int left = columns;
+        for (int i = 0; left > 0 && i < length; i++) {
+            if (bytes[offset + i] == '\\') {
+                i++;
+            } else if (bytes[offset + i] == ',' && --left == 0) {
+                return i;
+            }
+        }
+        return length;
+    }
+}
