@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Region;
@@ -49,9 +50,6 @@ public final class ServerCore implements CallHandler {
     /** A large cluster's state is megabytes, and changes all through a rebuild. */
     private static final int SAVED_STATE_BYTES_PER_MS = 256;
 
-    /** Time in the server alone, which leaves the network and the client their share of 5 ms. */
-    private static final long SLOW_READ_MICROS = 2_000;
-
     private final NodeConfig node;
     private final Resources resources;
     private final ServerDisk disk;
@@ -61,6 +59,7 @@ public final class ServerCore implements CallHandler {
     private final StateFollower control;
     private final Reporter reporter;
     private final ReadRate readRate;
+    private final ReadBaseline baseline = new ReadBaseline();
     private final Budget inbound;
     private final Budget outbound;
     private final Replicas replicas;
@@ -164,7 +163,8 @@ public final class ServerCore implements CallHandler {
 
     private void measure() {
         lastReadP99Micros = readP99Micros.getAsLong();
-        strained = lastReadP99Micros > SLOW_READ_MICROS || replicas.lagging();
+        boolean copying = inbound.aboveFloor() || outbound.aboveFloor();
+        strained = baseline.slowedByCopies(lastReadP99Micros, copying, resources.loop().nowMs()) || replicas.lagging();
         Budget.Load load =
                 strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);

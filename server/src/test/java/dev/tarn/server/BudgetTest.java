@@ -1,5 +1,12 @@
 package dev.tarn.server;
 
+import dev.tarn.server.work.ReadBaseline;
+import java.util.Random;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.function.LongUnaryOperator;
+import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.log.memory.VirtualLoop;
@@ -56,6 +63,55 @@ class BudgetTest {
         load = Load.SUFFERING;
         start(new Budget(loop, true, STEP_BYTES));
         assertThat(bytesPerSecond()).isEqualTo(40L * 100 * STEP_BYTES);
+    }
+
+    @Test
+    void readsThatAreSlowAnywayHoldNoCopyBack() {
+        Random noise = new Random(1);
+        assertThat(mebibytesPerSecondBeside(rate -> 3_000 + noise.nextInt(1_000)))
+                .isGreaterThan(300);
+    }
+
+    @Test
+    void readsThatCopiesSlowDownStillDo() {
+        // Past 2 ms from 100 MiB/s on.
+        assertThat(mebibytesPerSecondBeside(rate -> 1_000 + 10 * rate)).isBetween(50L, 110L);
+    }
+
+    @Test
+    void slowReadsAreNotMadeMuchSlower() {
+        // A quarter slower than at the floor from about 60 MiB/s on.
+        assertThat(mebibytesPerSecondBeside(rate -> 3_000 + 20 * rate)).isBetween(25L, 70L);
+    }
+
+    @Test
+    void aDatasetWithManyCopiesTakesNoMoreTurnsThanOneWithFew() {
+        Budget budget = new Budget(loop, false, STEP_BYTES);
+        List<Long> order = new ArrayList<>();
+        for (long dataset : Longs.concat(new long[100], new long[] {1, 1})) {
+            budget.run(Use.PUSH, dataset, 60_000, this::step, bytes -> bytes).thenRun(() -> order.add(dataset));
+        }
+        loop.runFor(1_000);
+        assertThat(order).hasSize(102);
+        assertThat(order.lastIndexOf(1L)).isLessThan(12);
+    }
+
+    /** Over two minutes, beside reads whose p99 in microseconds follows from the copies' MiB/s. */
+    private long mebibytesPerSecondBeside(LongUnaryOperator p99Micros) {
+        Budget budget = new Budget(loop, false, STEP_BYTES);
+        ReadBaseline baseline = new ReadBaseline();
+        IntStream.range(0, 20).forEach(i -> copy(budget, Use.REBUILD));
+        long total = 0;
+        for (int period = 0; period < 240; period++) {
+            moved.clear();
+            loop.runFor(500);
+            long mebibytes = moved.getOrDefault(Use.REBUILD, 0L) / STEP_BYTES;
+            total += mebibytes;
+            boolean slowed =
+                    baseline.slowedByCopies(p99Micros.applyAsLong(2 * mebibytes), budget.aboveFloor(), loop.nowMs());
+            budget.adjust(slowed ? Load.SUFFERING : Load.BUSY);
+        }
+        return total / 120;
     }
 
     private void start(Budget budget) {

@@ -81,8 +81,7 @@ public final class Budget {
 
     /** Call it about twice a second. Beside reads, the rate stays near what has been seen to do no harm. */
     public void adjust(Load load) {
-        long nowMs = loop.nowMs();
-        long used = bytesSinceAdjusted * 1000 / Math.max(1, nowMs - adjustedMs);
+        long used = usedBytesPerSecond();
         long cautious = 2 * slowestBytesPerSecond;
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
@@ -91,7 +90,16 @@ public final class Budget {
         };
         bytesPerSecond = Math.clamp(next, slowestBytesPerSecond, FASTEST_BYTES_PER_SECOND);
         bytesSinceAdjusted = 0;
-        adjustedMs = nowMs;
+        adjustedMs = loop.nowMs();
+    }
+
+    /** Whether, since it was last adjusted, copies have run clearly faster than the rate that they always get. */
+    public boolean aboveFloor() {
+        return usedBytesPerSecond() > slowestBytesPerSecond * 3 / 2;
+    }
+
+    private long usedBytesPerSecond() {
+        return bytesSinceAdjusted * 1000 / Math.max(1, loop.nowMs() - adjustedMs);
     }
 
     /** Any thread may ask. */
