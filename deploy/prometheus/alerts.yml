@@ -134,14 +134,35 @@ groups:
         labels: {promise: fresh, severity: page}
         annotations:
           summary: "A serving replica in {{ $labels.region }} may lack writes that are more than 10 s old."
+      - alert: TarnDatasetOutgrown
+        expr: tarn_controller_datasets_outgrown > 0 and tarn_controller_active == 1
+        labels: {promise: fresh, severity: page}
+        annotations:
+          summary: "{{ $value }} datasets have outgrown the servers of {{ $labels.region }}. In most regions, that stops their writes."
+          runbook: docs/runbook.md#servers-are-out-of-room
+      - alert: TarnServerFull
+        expr: tarn_server_replicas_out_of_room > 0
+        for: 1m
+        labels: {promise: fresh, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no room for what {{ $value }} replicas have to store."
+          runbook: docs/runbook.md#servers-are-out-of-room
 
   - name: tarn-converged
     rules:
       - alert: TarnReplicaHalted
-        expr: tarn_server_halted_replicas_total > 0
+        expr: tarn_server_replicas_halted > 0
         labels: {promise: converged, severity: page}
         annotations:
-          summary: "{{ $labels.node }} has stopped a replica: the log lost records, or its files need a newer release."
+          summary: "{{ $labels.node }} has halted {{ $value }} replicas, and keeps their files. `tarn status` says why."
+          runbook: docs/runbook.md#a-replica-has-halted
+      - alert: TarnServerTrouble
+        expr: tarn_controller_troubles > 0
+        for: 15m
+        labels: {promise: converged, severity: ticket}
+        annotations:
+          summary: "Servers in {{ $labels.region }} have stuck replicas or stray files. `tarn status` says why."
+          runbook: docs/runbook.md#a-replica-has-halted
       - alert: TarnRecordsSkipped
         expr: sum(increase(tarn_server_skipped_records_total[30m])) > 0
         labels: {promise: converged, severity: ticket}

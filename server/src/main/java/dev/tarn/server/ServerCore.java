@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Region;
@@ -26,6 +25,7 @@ import dev.tarn.server.feed.ServerDisk;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
@@ -164,7 +164,9 @@ public final class ServerCore implements CallHandler {
     private void measure() {
         lastReadP99Micros = readP99Micros.getAsLong();
         boolean copying = inbound.aboveFloor() || outbound.aboveFloor();
-        strained = baseline.slowedByCopies(lastReadP99Micros, copying, resources.loop().nowMs()) || replicas.lagging();
+        strained = baseline.slowedByCopies(
+                        lastReadP99Micros, copying, resources.loop().nowMs())
+                || replicas.lagging();
         Budget.Load load =
                 strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);

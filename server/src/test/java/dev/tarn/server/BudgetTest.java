@@ -1,22 +1,22 @@
 package dev.tarn.server;
 
-import dev.tarn.server.work.ReadBaseline;
-import java.util.Random;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.function.LongUnaryOperator;
-import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Budget.Load;
 import dev.tarn.server.work.Budget.Use;
+import dev.tarn.server.work.ReadBaseline;
 import dev.tarn.server.work.Resources;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Many copies that each move a mebibyte in 10 ms, and ask again at once. */
