@@ -57,9 +57,29 @@ final class DatasetCommand {
         @Nullable
         String schema;
 
-        @Option(names = "--partitions", paramLabel = "N", description = "Fixed for good; aim for a few GB in each.")
+        @Option(
+                names = "--partitions",
+                paramLabel = "N",
+                description = "Fixed for good. Default: 12, or as many as --size, --reads or --stream need.")
         @Nullable
         Integer partitions;
+
+        @Option(
+                names = "--size",
+                paramLabel = "BYTES",
+                converter = SizeConverter.class,
+                description = "How large a version will grow, such as 30TB.")
+        long size;
+
+        @Option(names = "--reads", paramLabel = "N", description = "The most keys a second that one region will read.")
+        long reads;
+
+        @Option(
+                names = "--stream",
+                paramLabel = "BYTES",
+                converter = SizeConverter.class,
+                description = "The most that will be streamed in a second, such as 50MB.")
+        long stream;
 
         @Option(
                 names = "--replicas",
@@ -109,8 +129,14 @@ final class DatasetCommand {
                     .setName(name)
                     .addAllKeyColumns(keyColumns)
                     .setReplicas(replicas)
+                    .setExpectedBytes(size)
+                    .setExpectedKeysPerSecond(reads)
+                    .setExpectedStreamBytesPerSecond(stream)
                     .setTtlMs(ttl.toMillis())
                     .setCheckpointMs(checkpoint.toMillis());
+            if (reads < 0) {
+                throw wrongUsage("--reads can't be negative");
+            }
             if (partitions != null) {
                 if (partitions < 1 || partitions > Limits.PARTITIONS) {
                     throw wrongUsage("--partitions must be from 1 to " + Limits.PARTITIONS);
@@ -180,7 +206,8 @@ final class DatasetCommand {
                     .setKeysPerSecond(keys == null ? before.getKeysPerSecond() : keys)
                     .setBytesPerSecond(bytes == null ? before.getBytesPerSecond() : bytes)
                     .build();
-            if (!quota.equals(before)) {
+            // Even if it changes nothing, since it must overtake an earlier command that is still on its way.
+            if (keys != null || bytes != null) {
                 await(admin.setQuota(name, quota));
             }
             print(

@@ -58,11 +58,15 @@ abstract class NodeCommand extends Subcommand {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         log.info("Starting {} on {}", node.name(), node.address());
         ClusterConfig cluster = cluster().asNode(node.name());
-        CheckInCall.require(cluster, node);
+        Enrolment enrolment = new Enrolment(cluster, node);
+        enrolment.require();
         try (MonitoringServer monitoring = new MonitoringServer(node, cluster.security())) {
             RunningNode started = starter.start(cluster, node, monitoring.registry());
             monitoring.setReadiness(started::ready);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(started, monitoring, log), "stop"));
+            if (role == Role.LOG) {
+                enrolment.keepNote();
+            }
             Thread.currentThread().join();
         }
     }

@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             TargetsCommand.class,
             RegionCommand.class,
+            ClusterCommand.class,
             SecurityCommand.class,
             BenchCommand.class,
             ChaosCommand.class,

@@ -19,7 +19,6 @@ import dev.tarn.records.Schemas;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -79,10 +78,6 @@ final class Writer {
 
     private CompletableFuture<EncodedWrites> prepare(
             Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
-        Optional<TarnException> lost = control.logLost();
-        if (lost.isPresent()) {
-            return CompletableFuture.failedFuture(lost.get());
-        }
         Dataset known = known(request.name());
         if (early != null && known != null && known.getId() == early.dataset.getId() && known.getStreamed()) {
             return completedFuture(early);
@@ -156,6 +151,7 @@ final class Writer {
         Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = WriteRefusals.of(
                         control.state(), writes.dataset.getSpec().getName())
+                .or(control::logLost)
                 .orElse(null);
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {

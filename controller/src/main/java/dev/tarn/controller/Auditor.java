@@ -42,6 +42,7 @@ final class Auditor {
     private final ControlLog log;
     private final LogAdmin admin;
     private final Counter repairs;
+    private final LogSpace space;
     private final Queue<String> round = new ArrayDeque<>();
 
     /** By dataset id: a fault counts once it is seen twice running, since a trim or a repair may be under way. */
@@ -62,10 +63,12 @@ final class Auditor {
         this.log = log;
         this.admin = admin;
         this.repairs = repairs;
+        space = new LogSpace(term, loop, log, admin);
         nextRoundMs = loop.nowMs();
     }
 
     void tick() {
+        space.tick();
         ClusterState state = log.state();
         if (!States.upgraded(state) || running >= AUDITS_AT_ONCE) {
             return;
@@ -81,6 +84,7 @@ final class Auditor {
             dangers.keySet()
                     .removeIf(topic -> topic.datasetId() != 0
                             && States.dataset(state, topic.datasetId()).isEmpty());
+            term.once("voters", admin::removeStrayVoters);
             term.once(
                     new Job(0),
                     () -> admin.describe(Topic.CONTROL)
@@ -118,12 +122,10 @@ final class Auditor {
                             }
                             TopicStatus status = found.get();
                             repair(topic, status);
-                            return stream && status.danger().isPresent()
-                                    ? completedFuture(new Finding(
-                                            status.identity(),
-                                            fault(
-                                                    LogFault.Kind.UNSAFE,
-                                                    status.danger().get())))
+                            Optional<String> danger = status.danger().or(space::full);
+                            return stream && danger.isPresent()
+                                    ? completedFuture(
+                                            new Finding(status.identity(), fault(LogFault.Kind.UNSAFE, danger.get())))
                                     : checkStart(topic, neededFrom, what)
                                             .thenApply(fault -> new Finding(status.identity(), fault));
                         },

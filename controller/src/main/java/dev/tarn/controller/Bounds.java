@@ -42,12 +42,12 @@ final class Bounds {
     private static void checkDataset(ClusterState state, DatasetSpec spec) {
         Limits.check("The size in bytes of a dataset's settings", spec.getSerializedSize(), Limits.SPEC_BYTES);
         Limits.check("The number of datasets", state.getDatasetsCount() + 1L, Limits.DATASETS);
-        Limits.check("The number of partitions", spec.getPartitions(), Limits.PARTITIONS);
+        int added = spec.getPartitions() == 0 ? PartitionCount.of(spec) : spec.getPartitions();
+        Limits.check("The number of partitions", added, Limits.PARTITIONS);
         long partitions = datasets(state)
                 .mapToLong(dataset -> dataset.getSpec().getPartitions())
                 .sum();
-        Limits.check(
-                "The number of all datasets' partitions", partitions + spec.getPartitions(), Limits.ALL_PARTITIONS);
+        Limits.check("The number of all datasets' partitions", partitions + added, Limits.ALL_PARTITIONS);
     }
 
     private static void checkSchema(ClusterState state, int bytes) {

@@ -1,7 +1,9 @@
 package dev.tarn.controller;
 
 import dev.tarn.proto.CheckIn;
+import dev.tarn.proto.CheckInResult;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.control.States;
@@ -11,7 +13,15 @@ import java.util.Optional;
 final class CheckIns {
     private CheckIns() {}
 
-    static Optional<String> refusal(ClusterState state, CheckIn node) {
+    static Reply answer(ClusterState state, CheckIn node) {
+        return Reply.newBuilder()
+                .setCheckInResult(CheckInResult.newBuilder()
+                        .setRefusal(refusal(state, node).orElse(""))
+                        .setMembers(state.getMembers()))
+                .build();
+    }
+
+    private static Optional<String> refusal(ClusterState state, CheckIn node) {
         if (!States.upgraded(state)) {
             return Optional.empty();
         }

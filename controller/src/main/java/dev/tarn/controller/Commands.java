@@ -9,10 +9,7 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -24,18 +21,14 @@ import java.util.function.Supplier;
 /** Carries out users' commands: does what needs the log or a clock, and leaves the verdict to the fold. */
 final class Commands {
     private static final int COMMANDS_AT_ONCE = 256;
-    private static final int FEWEST_DEFAULT_PARTITIONS = 12;
-    private static final int DEFAULT_REPLICAS_PER_SERVER = 9;
 
-    private final ClusterConfig cluster;
     private final Loop loop;
     private final Cuts cuts;
     private final ControlLog log;
     private final LogAdmin admin;
     private int running;
 
-    Commands(ClusterConfig cluster, Loop loop, Cuts cuts, ControlLog log, LogAdmin admin) {
-        this.cluster = cluster;
+    Commands(Loop loop, Cuts cuts, ControlLog log, LogAdmin admin) {
         this.loop = loop;
         this.cuts = cuts;
         this.log = log;
@@ -96,7 +89,7 @@ final class Commands {
     private CompletableFuture<Command> create(Command asked) {
         CreateDataset.Builder create = asked.getCreateDataset().toBuilder();
         if (create.getSpec().getPartitions() == 0) {
-            create.getSpecBuilder().setPartitions(defaultPartitions(States.replicas(create.getSpec())));
+            create.getSpecBuilder().setPartitions(PartitionCount.of(create.getSpec()));
         }
         Command command = asked.toBuilder().setCreateDataset(create).build();
         Dataset dataset = States.requireDataset(rehearse(command), command.getDataset(), 0);
@@ -107,17 +100,6 @@ final class Commands {
         }
         return admin.create(Topic.stream(dataset.getId()), dataset.getSpec().getPartitions())
                 .thenApply(topicId -> command.toBuilder().setTopicId(topicId).build());
-    }
-
-    private int defaultPartitions(int replicas) {
-        int servers = cluster.regions().stream()
-                .mapToInt(region -> Math.max(
-                        cluster.nodes(Role.SERVER, region).size(),
-                        States.servers(log.state(), region).size()))
-                .max()
-                .orElse(0);
-        return Math.clamp(
-                (long) DEFAULT_REPLICAS_PER_SERVER * servers / replicas, FEWEST_DEFAULT_PARTITIONS, Limits.PARTITIONS);
     }
 
     private CompletableFuture<Long> addSchema(Command command) {
@@ -161,7 +143,11 @@ final class Commands {
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
         }
+        CompletableFuture<Void> fits = admin.disks()
+                .thenAccept(disks -> LogSpace.checkPush(
+                        disks, begin.getExpectedBytes(), dataset.getSpec().getPartitions()));
         return cuts.resolve(dataset, begin)
+                .thenCombine(fits, (resolved, _) -> resolved)
                 .thenComposeAsync(
                         resolved -> {
                             Command command = asked.toBuilder()

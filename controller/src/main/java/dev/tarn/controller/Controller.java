@@ -93,7 +93,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 admin,
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster)));
         wallClock = environment.wallClock();
-        commands = new Commands(cluster, loop, new Cuts(cluster, environment, log), log, admin);
+        commands = new Commands(loop, new Cuts(cluster, environment, log), log, admin);
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
         standby = new Standby(node, rank, loop, log);
         lastTickMs = loop.nowMs();
@@ -166,10 +166,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         return switch (call.getKindCase()) {
             case SYNC_STATE -> log.feed().answer(call.getSyncState());
             case COMMAND -> execute(call.getCommand());
-            case CHECK_IN ->
-                CompletableFuture.completedFuture(Reply.newBuilder()
-                        .setRefusal(CheckIns.refusal(state(), call.getCheckIn()).orElse(""))
-                        .build());
+            case CHECK_IN -> CompletableFuture.completedFuture(CheckIns.answer(state(), call.getCheckIn()));
             case REPORT -> CompletableFuture.supplyAsync(() -> take(call.getReport()), loop);
             default ->
                 refuse(ErrorCode.INVALID, node.name() + " is a controller, and doesn't take " + call.getKindCase());

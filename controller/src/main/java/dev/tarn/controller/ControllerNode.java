@@ -6,14 +6,17 @@ import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -42,7 +45,8 @@ public final class ControllerNode implements RunningNode {
         transport = new NettyTransport(cluster, 1);
         log = new KafkaLog(cluster, node.region());
         admin = new KafkaLogAdmin(cluster);
-        NodeWitnesses witnesses = new NodeWitnesses(cluster, node, transport);
+        NoteFile<LogPosition> note =
+                new NoteFile<>(Path.of(node.dir(), "log-position-" + cluster.id()), LogPosition.getDefaultInstance());
         controller = Controller.start(
                 cluster,
                 node,
@@ -56,9 +60,9 @@ public final class ControllerNode implements RunningNode {
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
                         : RebuildBudget.DEFAULT,
-                witnesses);
+                Witnesses.of(note.read(), cluster, transport));
         noting.scheduleWithFixedDelay(
-                () -> controller.position().ifPresent(witnesses::save), NOTE_MS, NOTE_MS, TimeUnit.MILLISECONDS);
+                () -> controller.position().ifPresent(note::write), NOTE_MS, NOTE_MS, TimeUnit.MILLISECONDS);
         controller.refusal().thenAccept(reason -> {
             LOG.error("{} may not start. {}", node.name(), reason);
             Runtime.getRuntime().halt(1);

@@ -72,6 +72,7 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members) {
                         ? completedFuture(Optional.of("the topics of its datasets are there"))
                         : witnesses
                                 .serverWithState()
+                                .get()
                                 .thenApply(server -> server.map(name -> "server " + name + " holds a state from it")));
     }
 

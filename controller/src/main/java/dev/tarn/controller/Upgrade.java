@@ -4,7 +4,6 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionProgress;
-import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpgradeVote;
 import dev.tarn.protocol.TarnException;
@@ -28,6 +27,9 @@ final class Upgrade {
     /** A server that is down for longer holds nothing up. If it returns unchanged, its state is never current. */
     private static final long PATIENCE_MS = 30_000;
 
+    /** Time for servers that the state doesn't list yet to report. */
+    private static final long LISTEN_MS = 3_000;
+
     private final Term term;
     private final ControlLog log;
     private final long startedMs;
@@ -48,6 +50,7 @@ final class Upgrade {
         String name = report.getServer().getName();
         if (report.hasPosition()) {
             newServers.add(name);
+            oldServersHeardMs.remove(name);
         } else {
             newServers.remove(name);
             oldServersHeardMs.put(name, nowMs);
@@ -56,15 +59,17 @@ final class Upgrade {
 
     void vote(RegionProgress.Builder progress, long nowMs) {
         progress.clearUpgrade();
-        if (!States.upgraded(log.state())
-                && States.servers(log.state(), term.region()).stream().noneMatch(server -> holdsUp(server, nowMs))) {
+        if (!States.upgraded(log.state()) && allServersAreNew(nowMs)) {
             progress.setUpgrade(UpgradeVote.newBuilder().setTerm(term.number()).setMembers(log.membersInFile()));
         }
     }
 
-    private boolean holdsUp(Server server, long nowMs) {
-        long silentMs = nowMs - oldServersHeardMs.getOrDefault(server.getName(), startedMs);
-        return !newServers.contains(server.getName()) && (server.getUp() || silentMs < PATIENCE_MS);
+    private boolean allServersAreNew(long nowMs) {
+        boolean patient = nowMs - startedMs < PATIENCE_MS;
+        return nowMs - startedMs >= LISTEN_MS
+                && oldServersHeardMs.values().stream().allMatch(heardMs -> nowMs - heardMs >= PATIENCE_MS)
+                && States.servers(log.state(), term.region()).stream()
+                        .allMatch(server -> newServers.contains(server.getName()) || !(server.getUp() || patient));
     }
 
     void tick() {

@@ -1,26 +1,49 @@
 package dev.tarn.controller;
 
+import dev.tarn.proto.Call;
 import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.runtime.Transport;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** What is known of the control log outside the log itself, by which a controller tells a lost log from a new one. */
-public interface Witnesses {
-    Witnesses NONE = new Witnesses() {
-        @Override
-        public LogPosition lastSeen() {
-            return LogPosition.getDefaultInstance();
-        }
+/**
+ * What is known of the control log outside the log itself, by which a controller tells a lost log from a new one.
+ *
+ * @param lastSeen how far this controller had followed the log before it started, or nowhere
+ * @param serverWithState finds the name of a server that holds a control state, if one answers soon
+ */
+public record Witnesses(LogPosition lastSeen, Supplier<CompletableFuture<Optional<String>>> serverWithState) {
+    static final Witnesses NONE =
+            new Witnesses(LogPosition.getDefaultInstance(), () -> CompletableFuture.completedFuture(Optional.empty()));
 
-        @Override
-        public CompletableFuture<Optional<String>> serverWithState() {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-    };
+    private static final int SERVERS_PER_REGION = 16;
+    private static final long TIMEOUT_MS = 2_000;
 
-    /** How far this controller had followed the log before it started, or nowhere. */
-    LogPosition lastSeen();
+    static Witnesses of(LogPosition lastSeen, ClusterConfig cluster, Transport transport) {
+        return new Witnesses(lastSeen, () -> askServers(cluster, transport));
+    }
 
-    /** The name of a server that holds a control state, if one answers soon. */
-    CompletableFuture<Optional<String>> serverWithState();
+    private static CompletableFuture<Optional<String>> askServers(ClusterConfig cluster, Transport transport) {
+        Call call = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder().setNextOffset(Long.MAX_VALUE))
+                .build();
+        CompletableFuture<Optional<String>> first = new CompletableFuture<>();
+        CompletableFuture.allOf(cluster.regions().stream()
+                        .flatMap(region ->
+                                cluster.nodes(Role.SERVER, region).stream().limit(SERVERS_PER_REGION))
+                        .map(server -> transport
+                                .call(server.address(), call, TIMEOUT_MS)
+                                .thenAccept(reply -> {
+                                    if (reply.getStateUpdate().getNextOffset() > 0) {
+                                        first.complete(Optional.of(server.name()));
+                                    }
+                                }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> first.complete(Optional.empty()));
+        return first;
+    }
 }

@@ -10,6 +10,7 @@ import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Region;
@@ -23,6 +24,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
@@ -40,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -63,6 +66,12 @@ final class FakeCluster implements Transport {
     final Map<String, FakeServer> servers = new TreeMap<>();
     /** Nodes that neither run nor answer. */
     final Set<String> paused = new HashSet<>();
+
+    /** Servers that report as those do that know only format 1. */
+    final Set<String> oldServers = new HashSet<>();
+
+    /** What a controller finds noted when it starts. */
+    LogPosition lastSeen = LogPosition.getDefaultInstance();
 
     private final ClusterConfig config;
 
@@ -98,6 +107,9 @@ final class FakeCluster implements Transport {
                     .setControlOffset(state.getNextOffset())
                     .setFreeDiskBytes(1 << 30);
             state.getDatasetsMap().values().forEach(dataset -> addReplicas(dataset, report));
+            if (!oldServers.contains(node.name())) {
+                report.setPosition(Lineage.position(state));
+            }
             if (failure != null) {
                 report.addFailedPushes(failure);
             }
@@ -127,12 +139,18 @@ final class FakeCluster implements Transport {
 
     /** Controllers are named like east-c0, and servers like east-s0. */
     FakeCluster() {
+        this(_ -> {});
+    }
+
+    /** {@code before} runs before any node does. */
+    FakeCluster(Consumer<FakeCluster> before) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (String region : REGIONS) {
             IntStream.range(0, 2).forEach(i -> nodes.add(node(region + "-c" + i, Role.CONTROLLER, region)));
             IntStream.range(0, 4).forEach(i -> nodes.add(node(region + "-s" + i, Role.SERVER, region)));
         }
         config = new ClusterConfig("test", nodes);
+        before.accept(this);
         config.nodes(Role.CONTROLLER).forEach(node -> startController(node.name()));
         config.nodes(Role.SERVER).forEach(node -> servers.put(node.name(), new FakeServer(node)));
         loop.runUntil(
@@ -161,7 +179,14 @@ final class FakeCluster implements Transport {
                 connection,
                 connection,
                 new SimpleMeterRegistry());
-        controllers.put(name, Controller.start(config, config.node(name), environment, RebuildBudget.DEFAULT));
+        controllers.put(
+                name,
+                Controller.start(
+                        config,
+                        config.node(name),
+                        environment,
+                        RebuildBudget.DEFAULT,
+                        new Witnesses(lastSeen, Witnesses.NONE.serverWithState())));
     }
 
     void pauseRegion(String region) {

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
@@ -67,6 +68,10 @@ record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Intege
 
     boolean contains(int id) {
         return idsByRegion.stream().anyMatch(ids -> ids.contains(id));
+    }
+
+    String regionOf(int id) {
+        return regions.get(Iterables.indexOf(idsByRegion, ids -> ids.contains(id)));
     }
 
     /** Where a new partition goes: one broker of each region, and one that is up if the region has any. */

@@ -91,6 +91,19 @@ public final class KafkaLogAdmin implements LogAdmin {
         return withTopics(topics -> topics.repair(topic));
     }
 
+    @Override
+    public CompletableFuture<Void> removeStrayVoters() {
+        return cluster.kafka() != null
+                ? CompletableFuture.completedFuture(null)
+                : run(kafka -> new KafkaSurvey(kafka, null, members).removeStrayVoter());
+    }
+
+    @Override
+    public CompletableFuture<List<BrokerDisk>> disks() {
+        return run(kafka -> new KafkaSurvey(kafka, cluster.kafka(), members).disks())
+                .exceptionally(failure -> List.of());
+    }
+
     /** Fails with INVALID if the log is an existing Kafka on which the promises wouldn't hold. */
     public CompletableFuture<?> check() {
         return cluster.kafka() == null

@@ -2,23 +2,34 @@ package dev.tarn.log;
 
 import static dev.tarn.log.KafkaTopics.future;
 
+import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ExistingKafka;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
+import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks Kafka where its brokers are, and whether they fit the cluster. */
 record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members members) {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaSurvey.class);
+    private static final int DISKS_TIMEOUT_MS = 1_000;
+
     CompletableFuture<Brokers> brokers() {
         return registered().thenApply(nodes -> Brokers.of(members, existing, nodes));
     }
@@ -55,6 +66,55 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
                                 + quorum.voters().size() + " voters, and lacks the log nodes at " + running);
             }
         });
+    }
+
+    /** Kafka changes one voter at a time. */
+    CompletableFuture<Void> removeStrayVoter() {
+        Set<Integer> wanted = members.getLogNodesList().stream()
+                .filter(LogNode::getVoter)
+                .map(node -> KafkaLayout.brokerId(node.getName()))
+                .collect(Collectors.toSet());
+        return future(admin.describeMetadataQuorum().quorumInfo()).thenCompose(quorum -> {
+            List<QuorumInfo.ReplicaState> strays = quorum.voters().stream()
+                    .filter(voter -> !wanted.contains(voter.replicaId()))
+                    .toList();
+            if (strays.isEmpty() || quorum.voters().size() - strays.size() < wanted.size()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            QuorumInfo.ReplicaState stray = strays.get(0);
+            LOG.warn("Taking the vote from broker {}, which the cluster's members don't give one", stray.replicaId());
+            return future(admin.removeRaftVoter(stray.replicaId(), stray.replicaDirectoryId())
+                    .all());
+        });
+    }
+
+    CompletableFuture<List<BrokerDisk>> disks() {
+        return brokers().thenCompose(brokers -> {
+            List<Integer> up = brokers.up().stream().filter(brokers::contains).toList();
+            List<CompletableFuture<Stream<BrokerDisk>>> answers = admin
+                    .describeLogDirs(up, new DescribeLogDirsOptions().timeoutMs(DISKS_TIMEOUT_MS))
+                    .descriptions()
+                    .entrySet()
+                    .stream()
+                    .map(answer -> future(answer.getValue())
+                            .thenApply(dirs -> disk(answer.getKey(), brokers, dirs.values()))
+                            .exceptionally(failure -> Stream.empty()))
+                    .toList();
+            return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(all ->
+                            answers.stream().flatMap(CompletableFuture::join).toList());
+        });
+    }
+
+    private Stream<BrokerDisk> disk(int id, Brokers brokers, Collection<LogDirDescription> dirs) {
+        String name = members.getLogNodesList().stream()
+                .map(LogNode::getName)
+                .filter(node -> KafkaLayout.brokerId(node) == id)
+                .findAny()
+                .orElse("broker " + id);
+        long free = dirs.stream().mapToLong(dir -> dir.usableBytes().orElse(0)).sum();
+        long total = dirs.stream().mapToLong(dir -> dir.totalBytes().orElse(0)).sum();
+        return total == 0 ? Stream.empty() : Stream.of(new BrokerDisk(name, brokers.regionOf(id), free, total));
     }
 
     private CompletableFuture<Collection<Node>> registered() {

@@ -32,6 +32,16 @@ public interface LogAdmin extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Takes away the vote of a node that the members don't give one, once all that they do give one have theirs. */
+    default CompletableFuture<Void> removeStrayVoters() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Of the brokers that answer soon. It never fails. */
+    default CompletableFuture<List<BrokerDisk>> disks() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
     CompletableFuture<Void> delete(Topic topic);
 
     CompletableFuture<Set<Topic>> topics();

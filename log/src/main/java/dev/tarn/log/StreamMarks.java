@@ -19,7 +19,7 @@ public final class StreamMarks {
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
     public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {
         return IntStream.range(0, partitions)
-                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset.getId()), partition, HEARTBEAT))
+                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, HEARTBEAT))
                 .toList();
     }
 

@@ -65,6 +65,17 @@ class AppenderTest {
         assertThat(offers).hasValueLessThan(150);
     }
 
+    @Test
+    void anAppendEndsThoughTheProducerNeverAnswers() {
+        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null)) {
+            assertThat(appender.append("topic", 0, 0, new byte[1])
+                            .handle((saved, failure) ->
+                                    TarnException.from(failure).code())
+                            .join())
+                    .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        }
+    }
+
     private ErrorCode denied(Appender appender, Runnable meanwhile) throws InterruptedException {
         producer.clear();
         CompletableFuture<?> append = appender.append("topic", 0, 0, new byte[1]);

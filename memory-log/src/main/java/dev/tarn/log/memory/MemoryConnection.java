@@ -1,5 +1,6 @@
 package dev.tarn.log.memory;
 
+import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
@@ -76,6 +77,11 @@ public final class MemoryConnection implements Log, LogAdmin {
     @Override
     public CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
         return request(ErrorCode.UNAVAILABLE, () -> log.describe(topic));
+    }
+
+    @Override
+    public CompletableFuture<List<BrokerDisk>> disks() {
+        return CompletableFuture.completedFuture(log.disks());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tarn.log.memory;
 
+import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Topic;
 import dev.tarn.log.TopicStatus;
 import dev.tarn.protocol.ErrorCode;
@@ -22,6 +23,7 @@ public final class MemoryLog {
     private final LongSupplier wallClockMs;
     private final Map<Topic, Stored> topics = new LinkedHashMap<>();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
+    private volatile List<BrokerDisk> disks = List.of();
     private long made;
 
     private record Stored(long identity, List<MemoryPartition> partitions) {}
@@ -47,6 +49,15 @@ public final class MemoryLog {
             partition(topic, partition).truncate(end);
             wakeReaders();
         });
+    }
+
+    /** What the brokers report. It limits nothing. */
+    public void setDisks(List<BrokerDisk> disks) {
+        this.disks = disks;
+    }
+
+    List<BrokerDisk> disks() {
+        return disks;
     }
 
     long create(Topic topic, int count) {
