@@ -1,6 +1,7 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,15 +36,22 @@ class RandomSchedulesTest {
 
     @Test
     void aSeedRepeatsItsRun() {
-        List<Long> hashes = hashes();
-        assertThat(hashes).doesNotHaveDuplicates().isEqualTo(hashes());
+        List<Simulation.Result> first = runs();
+        List<Simulation.Result> second = runs();
+        for (int i = 0; i < first.size(); i++) {
+            assertIterableEquals(first.get(i).trace(), second.get(i).trace());
+        }
+        assertThat(hashes(first)).doesNotHaveDuplicates().isEqualTo(hashes(second));
     }
 
-    private static List<Long> hashes() {
+    private static List<Long> hashes(List<Simulation.Result> runs) {
+        return runs.stream().map(Simulation.Result::hash).toList();
+    }
+
+    private static List<Simulation.Result> runs() {
         return LongStream.rangeClosed(1, 20)
                 .parallel()
-                .mapToObj(seed -> Simulation.run(seed, Shape::draw, RandomSchedule::run, true)
-                        .hash())
+                .mapToObj(seed -> Simulation.run(seed, Shape::draw, RandomSchedule::run, true))
                 .toList();
     }
 }

@@ -174,7 +174,9 @@ final class Scheduler {
 
     void note(Supplier<String> line) {
         if (tracing) {
-            trace.add(String.format(Locale.ROOT, "%8.3f  %s", nowMs / 1000.0, line.get()));
+            // Directories have random names, and traces must repeat.
+            String text = line.get().replaceAll("/\\S*tarn-simulation\\d+/", "");
+            trace.add(String.format(Locale.ROOT, "%8.3f  %s", nowMs / 1000.0, text));
         }
     }
 

@@ -11,8 +11,7 @@ public final class TraceAppender extends UnsynchronizedAppenderBase<ILoggingEven
 
     @Override
     protected void append(ILoggingEvent event) {
-        // Directories have random names, and traces must repeat.
-        String message = event.getFormattedMessage().replaceAll("/\\S*tarn-simulation\\d+/", "");
+        String message = event.getFormattedMessage();
         Scheduler scheduler = SCHEDULER.get();
         scheduler.note(() -> event.getLevel() + " " + message);
         scheduler.check(
