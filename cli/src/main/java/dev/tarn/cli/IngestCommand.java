@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,10 +59,33 @@ final class IngestCommand extends Subcommand {
             description = "Without offsets, read the whole topic even into a dataset that has streamed writes.")
     boolean fromBeginning;
 
+    @Option(
+            names = "--keys",
+            paramLabel = "text|json",
+            description = "How a message's key names a row. Default: as the messages with key columns show.")
+    Ingest.@Nullable KeyFormat keys;
+
+    @Option(
+            names = "--confirm",
+            description = "Go on though compaction may have dropped deletes, or a stopped batch may count twice.")
+    boolean confirm;
+
+    @Mixin
+    WriteFlags writes;
+
     @Override
     void run() throws IOException {
         Schema schema = avro == null ? null : Schemas.parse(Files.readString(avro));
-        Ingest.Options options = new Ingest.Options(topic, consumerSettings(), schema, skipBad, once, fromBeginning);
+        Ingest.Options options = new Ingest.Options(
+                topic,
+                consumerSettings(),
+                schema,
+                keys,
+                checkUsage(writes::rules),
+                skipBad,
+                once,
+                fromBeginning,
+                confirm);
         AtomicBoolean stop = new AtomicBoolean();
         CountDownLatch stopped = new CountDownLatch(1);
         // Stopping between batches spares the next run its wait.

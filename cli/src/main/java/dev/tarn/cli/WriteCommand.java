@@ -2,12 +2,13 @@ package dev.tarn.cli;
 
 import dev.tarn.cli.load.FileWrite;
 import dev.tarn.client.TarnClient;
+import dev.tarn.input.write.WriteRules;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "write", description = "Stream the rows of a file as puts, in order.")
+@Command(name = "write", description = "Stream the rows of a file, in order.")
 final class WriteCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
     String name;
@@ -19,12 +20,16 @@ final class WriteCommand extends Subcommand {
     Path path;
 
     @Mixin
+    WriteFlags writes;
+
+    @Mixin
     CsvFlags csv;
 
     @Override
     void run() {
+        WriteRules rules = checkUsage(writes::rules);
         try (TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, path, csv.options(this::note));
+            long rows = FileWrite.run(client, name, path, csv.options(this::note), rules);
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }

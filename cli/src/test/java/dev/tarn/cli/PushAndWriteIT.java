@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PushAndWriteIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -61,12 +63,49 @@ class PushAndWriteIT {
     void aPushOfTextAddsItsNewColumnsButNotAMisspeltOne() throws IOException {
         String name = create("push-wider");
         cluster.tarn("push", name, file("first.jsonl", "{'id':1,'n':1,'at':[{'x':1}]}"));
-        assertFails(cluster.run("push", name, file("misspelt.csv", "id,m,at\n1,1,\n")), "line 2", "'m'");
+        assertFails(cluster.run("push", name, file("misspelt.csv", "id,m,at\n1,1,\n")), "lacks column 'n'", "'m'");
 
         cluster.tarn("push", name, file("wider.jsonl", "{'id':1,'n':2}\n{'id':2,'at':[{'x':3,'y':true}],'tier':'a'}"));
         assertThat(Exports.rows(cluster, name))
                 .containsExactly(
                         "{'id':1,'n':2,'at':null,'tier':null}", "{'id':2,'n':null,'at':[{'x':3,'y':true}],'tier':'a'}");
+    }
+
+    @Test
+    void aPushThatLacksAServedColumnOrAShardNeedsConfirming() throws IOException {
+        String name = create("push-narrower");
+        cluster.tarn("push", name, file("first.csv", "id,n,late\n1,1,\n"));
+        cluster.tarn("push", name, file("typed.csv", "id,n,late\n1,1,0.5\n"));
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':1,'late':0.5}");
+
+        String narrow = file("narrow.csv", "id,n\n1,2\n");
+        assertFails(cluster.run("push", name, narrow), "narrow.csv lacks column 'late'", "--confirm");
+        assertFails(cluster.run("push", name, file("a-0-of-2.csv", "id,n,late\n1,3,\n")), "1 of 2 shards");
+        cluster.tarn("push", name, narrow, "--confirm");
+        cluster.tarn("push", name, narrow);
+        assertThat(cluster.run("push", name, file("sparse.jsonl", "{'id':1,'late':2}"))
+                        .stderr())
+                .contains("no row has [n]");
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':null,'late':2.0}");
+    }
+
+    @Test
+    void aWriteOfSomeColumnsMustSayWhatBecomesOfTheOthers() throws IOException {
+        String name = create("write-partial");
+        cluster.tarn("push", name, file("rows.csv", "id,n,city,late\n1,1,Oslo,\n2,2,Rome,\n"));
+        String first = file("first.csv", "id,n,late\n1,10,true\n");
+        assertFails(cluster.run("write", name, first), "line 2", "lacks [city]", "--merge", "Nothing was saved");
+        assertFails(cluster.runWithInput("{\"id\":1}", "write", name, "-"), "lacks [n, city, late]", "--replace");
+        assertThat(cluster.run("write", name, first, "--merge", "--replace").exitCode())
+                .isEqualTo(2);
+
+        cluster.tarn("write", name, first, "--merge");
+        cluster.tarn("write", name, file("second.jsonl", "{'id':2,'n':20}"), "--replace");
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(Exports.rows(cluster, name))
+                        .containsExactly(
+                                "{'id':1,'n':10,'city':'Oslo','late':true}",
+                                "{'id':2,'n':20,'city':null,'late':null}"));
     }
 
     @Test
@@ -144,13 +183,14 @@ class PushAndWriteIT {
                                 "{'id':0,'n':29998}", "{'id':1,'n':29999}", "{'id':2,'n':2}", "{'id':3,'n':3}"));
     }
 
-    @Test
-    void writeSendsAPipesRowsAsTheyArrive() throws IOException, InterruptedException {
-        String name = create("write-pipe");
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"id\":1,\"n\":2}\n", "id,n\n3,30\n1,2\n"})
+    void writeSendsAPipesRowsAsTheyArrive(String text) throws IOException, InterruptedException {
+        String name = create("write-pipe-" + text.length());
         cluster.tarn("push", name, file("rows.csv", "id,n\n1,1\n"));
         Process write = cluster.command("write", name, "-").start();
         try (OutputStream pipe = write.getOutputStream()) {
-            pipe.write("{\"id\":1,\"n\":2}\n".getBytes(UTF_8));
+            pipe.write(text.getBytes(UTF_8));
             pipe.flush();
             await().atMost(PATIENCE)
                     .until(() ->

@@ -1,54 +1,68 @@
 package dev.tarn.input;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import dev.tarn.records.Schemas;
-import java.util.LinkedHashMap;
+import dev.tarn.records.Types;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of the columns before a file is read.
  *
- * @param types empty if they have to be inferred
+ * @param keys those that a file must have
+ * @param row the dataset's newest schema; before it has one, its key columns without types
+ * @param needSchema whether the types of text must be inferred
  */
-record Columns(List<String> keys, Map<String, Schema> types) {
+record Columns(List<String> keys, Schema row, boolean needSchema) {
+    static final Schema UNTYPED = Schema.create(Schema.Type.NULL);
+
     static Columns of(Dataset dataset) {
         DatasetCodec codec = DatasetCodec.of(dataset);
         if (codec.isBytes()) {
             Schema text = Schema.create(Schema.Type.STRING);
-            return new Columns(List.of(Row.KEY), Map.of(Row.KEY, text, Row.VALUE, text));
+            Schema row = AvroTypes.record(AvroTypes.ROW, List.of(Row.KEY, Row.VALUE), List.of(text, text));
+            return new Columns(List.of(Row.KEY), row, false);
         }
         Schemas schemas = codec.schemas();
-        Columns columns = new Columns(schemas.keyColumns(), Map.of());
-        for (int id = 1; id <= schemas.newestId(); id++) {
-            columns = columns.with(schemas.row(id));
-        }
-        return columns;
+        boolean needSchema = schemas.currentId() == 0;
+        List<String> keys = schemas.keyColumns();
+        return new Columns(keys, needSchema ? untyped(keys) : schemas.newestRow(), needSchema);
     }
 
-    Columns with(Schema row) {
-        Map<String, Schema> all = new LinkedHashMap<>(types);
-        row.getFields().forEach(field -> all.put(field.name(), field.schema()));
-        return new Columns(keys, all);
+    /** A record of just some names. */
+    static Schema untyped(List<String> names) {
+        return AvroTypes.record(AvroTypes.ROW, names, Collections.nCopies(names.size(), UNTYPED));
     }
 
     boolean has(String name) {
-        return keys.contains(name) || types.containsKey(name);
+        return Names.find(row, name) != null;
     }
 
-    /** A file's column names, with the known spelling for those that differ from it only in letter case. */
+    /** Null if the column is new, or has had only nulls. */
+    @Nullable
+    Schema type(String name) {
+        Schema.Field field = Names.find(row, name);
+        return field == null || Types.nonNull(field.schema()).equals(UNTYPED) ? null : field.schema();
+    }
+
+    /** The dataset's name for a column, or else the one given. */
+    String spelling(String name) {
+        Schema.Field field = Names.find(row, name);
+        return field == null ? name : field.name();
+    }
+
+    /** A file's names in the dataset's spelling, except where the file has that spelling too. */
     List<String> respell(List<String> names) {
+        Set<String> given = Set.copyOf(names);
         return names.stream()
-                .map(name -> has(name)
-                        ? name
-                        : Stream.concat(keys.stream(), types.keySet().stream())
-                                .filter(known -> known.equalsIgnoreCase(name) && !names.contains(known))
-                                .findFirst()
-                                .orElse(name))
+                .map(name -> given.contains(spelling(name)) ? name : spelling(name))
                 .toList();
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.proto.Dataset;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -24,37 +28,38 @@ public final class Input {
 
     private final InputFiles files;
     private final Dataset dataset;
+    private final Columns known;
+    private final Set<String> notInJson = ConcurrentHashMap.newKeySet();
     private final List<Source<Row>> sources = new ArrayList<>();
     private final Map<Schema, String> schemas = new LinkedHashMap<>();
 
     /** Reads each file's schema. If the dataset has none yet, it reads all text files through to infer theirs. */
     public Input(InputFiles files, Dataset dataset) {
-        this(
-                files,
-                dataset,
-                Columns.of(dataset).types().isEmpty()
-                        ? survey(files, dataset).map(Shape::rowSchema)
-                        : Optional.empty());
+        this(files, dataset, Columns.of(dataset).needSchema() ? inferred(files, dataset) : Optional.empty());
     }
 
     private Input(InputFiles files, Dataset dataset, Optional<Schema> textSchema) {
         this.files = files;
         this.dataset = dataset;
-        Columns known = Columns.of(dataset);
-        Columns textColumns = textSchema.map(known::with).orElse(known);
+        known = Columns.of(dataset);
         textSchema.ifPresent(
                 schema -> schemas.put(schema, textFiles(files).getFirst().name()));
-        Map<String, Schema> folderTypes = folderTypes(files, known);
+        Function<String, Schema> folderTypes = folderTypes(files, known);
         // Files of one schema share one instance of it, by which the codec knows it again.
         Map<Schema, Schema> distinct = new HashMap<>();
         for (InputFile file : files.list()) {
-            if (file.format().isText()) {
-                sources.add(typedText(file, textColumns).map(Row.Json::new));
+            if (file.format() == Format.JSON_LINES) {
+                sources.add(file.textRows(known, InputFile::untyped).map(this::noteNames));
+            } else if (file.format() == Format.CSV) {
+                sources.add(file.textRows(known, InputFile::untyped).map(Row.Json::new));
             } else {
                 Schema schema = distinct.computeIfAbsent(file.schema(known, folderTypes), first -> first);
                 schemas.putIfAbsent(schema, file.name());
                 sources.add(file.records(schema, known).map(Row.Avro::new));
             }
+        }
+        if (files.list().stream().anyMatch(file -> file.format() == Format.JSON_LINES)) {
+            known.row().getFields().forEach(field -> notInJson.add(field.name()));
         }
     }
 
@@ -99,66 +104,85 @@ public final class Input {
         read(Collections.nCopies(threads(), receiver), bytes -> {});
     }
 
-    /**
-     * The same input with the columns that its text has beyond the dataset's, if it has any. Finding them takes a pass
-     * over the text, so ask only after a row was refused.
-     */
-    public Optional<Input> withNewColumns() {
-        if (dataset.getSchemasCount() == 0) {
-            return Optional.empty();
+    /** The columns of each file that declares them, which is all but JSON. Those of CSV have no types. */
+    public Map<Schema, String> declaredColumns() {
+        Map<Schema, String> all = new LinkedHashMap<>(schemas);
+        for (InputFile file : files.list()) {
+            List<String> names = file.format() == Format.CSV ? file.csvColumns(known) : List.of();
+            if (!names.isEmpty()) {
+                all.putIfAbsent(Columns.untyped(names), file.name());
+            }
         }
-        Schema newest = Schemas.parse(dataset.getSchemasList().getLast());
-        return survey(files, dataset)
-                .map(shape -> shape.widen(newest))
-                .filter(wider -> !wider.equals(newest))
-                .map(wider -> new Input(files, dataset, Optional.of(wider)));
+        return all;
     }
 
-    private static Source<JsonNode> typedText(InputFile file, Columns columns) {
-        return file.textRows(
-                columns,
-                (column, cell) -> Cells.convert(
-                        cell, columns.types().get(column), columns.keys().contains(column)));
+    /** After {@link #read}: the dataset's columns that no row of JSON had, if the input has JSON. */
+    public List<String> notInJson() {
+        return notInJson.stream()
+                .filter(name -> !known.keys().contains(name))
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * The same input with what its text adds to the dataset's schema, if anything: new columns, and first types for
+     * those that have had only nulls. Finding them takes a pass over the text, so ask only after a row was refused.
+     */
+    public Optional<Input> withNewTypes(boolean addsColumns) {
+        Schemas registered = DatasetCodec.of(dataset).schemas();
+        if (registered.currentId() == 0 || !files.canBeReadAgain()) {
+            return Optional.empty();
+        }
+        return survey(files, known)
+                .map(shape -> shape.rowSchema(known.row(), addsColumns))
+                .filter(schema -> registered.find(schema).isEmpty())
+                .map(schema -> new Input(files, dataset, Optional.of(schema)));
+    }
+
+    private Row noteNames(JsonNode row) {
+        if (!notInJson.isEmpty()) {
+            row.fieldNames().forEachRemaining(name -> notInJson.remove(known.spelling(name)));
+        }
+        return new Row.Json(row);
     }
 
     private static List<InputFile> textFiles(InputFiles files) {
         return files.list().stream().filter(file -> file.format().isText()).toList();
     }
 
+    private static Optional<Schema> inferred(InputFiles files, Dataset dataset) {
+        return survey(files, Columns.of(dataset)).map(Shape::rowSchema);
+    }
+
     /** Empty if there are no rows of text. */
-    private static Optional<Shape> survey(InputFiles files, Dataset dataset) {
-        Columns known = Columns.of(dataset);
+    private static Optional<Shape> survey(InputFiles files, Columns known) {
         List<InputFile> text = textFiles(files);
         List<Shape> shapes = Stream.generate(Shape::ofRows).limit(threads()).toList();
         Scan.run(
-                text.stream()
-                        .map(file -> file.textRows(known, (column, cell) -> Cells.guess(cell)))
-                        .toList(),
+                text.stream().map(file -> file.textRows(known, CellGuess::of)).toList(),
                 shapes.stream().<Receiver<JsonNode>>map(shape -> shape::add).toList(),
                 bytes -> {});
         Shape all = Shape.ofRows();
         shapes.forEach(all::merge);
         all.settleGuesses(
                 known.keys(),
-                column -> !known.types().containsKey(column)
+                column -> known.type(column) == null
                         && text.stream()
                                 .allMatch(file -> file.format() == Format.CSV
-                                        || file.folderColumns().containsKey(column)),
+                                        || file.folderColumns(known).containsKey(column)),
                 files.warnings());
         return all.isEmpty() ? Optional.empty() : Optional.of(all);
     }
 
-    private static Map<String, Schema> folderTypes(InputFiles files, Columns known) {
+    private static Function<String, Schema> folderTypes(InputFiles files, Columns known) {
         Shape shape = Shape.ofRows();
         for (InputFile file : files.list()) {
             ObjectNode row = JsonNodeFactory.instance.objectNode();
-            file.folderColumns().forEach((column, text) -> row.set(column, Cells.guess(text)));
-            row.remove(known.types().keySet());
+            file.folderColumns(known).forEach((column, text) -> row.set(column, CellGuess.of(text)));
             shape.add(row, Place.row(file.name(), 1));
         }
-        shape.settleGuesses(known.keys(), column -> true, files.warnings());
-        Map<String, Schema> types = new HashMap<>(known.types());
-        shape.rowSchema().getFields().forEach(field -> types.put(field.name(), field.schema()));
-        return types;
+        shape.settleGuesses(known.keys(), column -> known.type(column) == null, files.warnings());
+        Schema types = shape.rowSchema(known.row(), true);
+        return column -> types.getField(column).schema();
     }
 }

@@ -1,16 +1,21 @@
 package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.Untyped;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -19,45 +24,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of an input, fitted to the dataset's columns.
  *
- * @param folderColumns what the folders above the file say of all its rows
+ * @param folders what the folders above the file say of all its rows
  * @param pipe the content, if it can be read only once and so has no path
  */
 record InputFile(
         String name,
         Path path,
         Format format,
-        Map<String, @Nullable String> folderColumns,
+        Map<String, @Nullable String> folders,
         InputOptions options,
         @Nullable TextStream pipe) {
 
-    /** A text file's rows, with what {@code typing} makes of the name and text of each cell. */
-    Source<JsonNode> textRows(Columns columns, BiFunction<String, @Nullable String, JsonNode> typing) {
+    /** A text file's rows, with what {@code typing} makes of each cell of CSV and each folder's value. */
+    Source<JsonNode> textRows(Columns columns, Function<@Nullable String, JsonNode> typing) {
         Source<ObjectNode> plain =
                 new Source<>(name, () -> format == Format.CSV ? csv(columns) : new JsonLines(name, text()));
+        Map<String, @Nullable String> fromFolders = folderColumns(columns);
         return plain.map(row -> {
             if (format == Format.CSV) {
                 row.properties()
-                        .forEach(cell -> cell.setValue(
-                                typing.apply(cell.getKey(), cell.getValue().textValue())));
+                        .forEach(cell ->
+                                cell.setValue(typing.apply(cell.getValue().textValue())));
             }
-            folderColumns.forEach((column, text) -> row.putIfAbsent(column, typing.apply(column, text)));
+            fromFolders.forEach((column, text) -> row.putIfAbsent(column, typing.apply(text)));
             return row;
         });
     }
 
-    private CsvRows csv(Columns columns) throws IOException {
-        List<String> keys = columns.keys().stream()
-                .filter(key -> !folderColumns.containsKey(key))
-                .toList();
-        return new CsvRows(name, text(), new Columns(keys, columns.types()), options);
+    /** The names that a CSV file and its folders give; none if it has no header. */
+    List<String> csvColumns(Columns columns) {
+        try (CsvRows rows = csv(columns)) {
+            return rows.columns().isEmpty()
+                    ? List.of()
+                    : Stream.concat(rows.columns().stream(), folderColumns(columns).keySet().stream())
+                            .distinct()
+                            .toList();
+        } catch (IOException e) {
+            throw Source.unreadable(name, e);
+        }
     }
 
-    private TextStream text() throws IOException {
-        return pipe == null ? TextStream.of(path) : pipe;
+    /** In the dataset's spelling. */
+    Map<String, @Nullable String> folderColumns(Columns columns) {
+        Map<String, @Nullable String> respelt = new LinkedHashMap<>();
+        folders.forEach((column, text) -> respelt.put(columns.spelling(column), text));
+        return respelt;
     }
 
-    /** A Parquet or Avro file's schema, with the dataset's spelling of names, and then the folders' columns. */
-    Schema schema(Columns columns, Map<String, Schema> folderTypes) {
+    /** A Parquet or Avro file's schema, and then the folders' columns. */
+    Schema schema(Columns columns, Function<String, Schema> folderTypes) {
         try {
             Schema stored = format == Format.PARQUET ? ParquetRows.schema(path, columns) : AvroRows.schema(path);
             List<String> own =
@@ -65,10 +80,10 @@ record InputFile(
             List<String> names = new ArrayList<>(columns.respell(own));
             List<Schema> types = new ArrayList<>(
                     stored.getFields().stream().map(Schema.Field::schema).toList());
-            for (String column : folderColumns.keySet()) {
+            for (String column : folderColumns(columns).keySet()) {
                 if (!names.contains(column)) {
                     names.add(column);
-                    types.add(folderTypes.get(column));
+                    types.add(folderTypes.apply(column));
                 }
             }
             return names.equals(own) ? stored : AvroTypes.record(stored.getFullName(), names, types);
@@ -83,18 +98,32 @@ record InputFile(
     Source<GenericRecord> records(Schema schema, Columns columns) {
         Source<GenericRecord> stored = new Source<>(
                 name, () -> format == Format.PARQUET ? new ParquetRows(name, path, columns) : new AvroRows(name, path));
+        Map<String, @Nullable String> fromFolders = folderColumns(columns);
         return stored.map(row -> {
             GenericRecord fitted = new GenericData.Record(schema);
             int own = row.getSchema().getFields().size();
             for (Schema.Field field : schema.getFields()) {
-                fitted.put(field.pos(), field.pos() < own ? row.get(field.pos()) : folderValue(field, columns));
+                fitted.put(
+                        field.pos(), field.pos() < own ? row.get(field.pos()) : untyped(fromFolders.get(field.name())));
             }
             return fitted;
         });
     }
 
-    private JsonNode folderValue(Schema.Field field, Columns columns) {
-        return Cells.convert(
-                folderColumns.get(field.name()), field.schema(), columns.keys().contains(field.name()));
+    /** For the codec to read as its column's type. */
+    static JsonNode untyped(@Nullable String text) {
+        return text == null ? NullNode.getInstance() : Untyped.of(text);
+    }
+
+    private CsvRows csv(Columns columns) throws IOException {
+        Set<String> fromFolders = folderColumns(columns).keySet();
+        List<String> keys = columns.keys().stream()
+                .filter(key -> !fromFolders.contains(key))
+                .toList();
+        return new CsvRows(name, text(), new Columns(keys, columns.row(), columns.needSchema()), options);
+    }
+
+    private TextStream text() throws IOException {
+        return pipe == null ? TextStream.of(path) : pipe;
     }
 }

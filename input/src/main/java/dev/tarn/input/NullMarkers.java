@@ -13,6 +13,7 @@ final class NullMarkers {
     private static final Set<String> DOUBTFUL =
             Set.of("NULL", "null", "Null", "(null)", "None", "NA", "N/A", "n/a", "#N/A", "<NA>", "NaT");
 
+    private static final String QUOTED_EMPTY = "\"\"";
     private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\tnr]");
 
     private final Set<String> markers;
@@ -30,7 +31,7 @@ final class NullMarkers {
     @Nullable
     String read(String column, @Nullable String cell, Place place) {
         if (cell == null || cell.isEmpty()) {
-            return cell;
+            return markers.contains(QUOTED_EMPTY) ? null : cell;
         }
         boolean isNull = markers.contains(cell);
         if (!chosen) {

@@ -1,18 +1,18 @@
 package dev.tarn.input;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.Names;
 import dev.tarn.records.Types;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class Shape {
             Pattern.compile("-?(\\d+([.,\\h]\\d{3}){0,6},\\d+|\\d{1,3}(,\\d{3}){1,6}\\.\\d+)");
     /** A sign that no parser takes, or what spreadsheets, R and databases write for a missing number. */
     private static final Pattern IN_PLACE_OF_NUMBER =
-            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|\\\\N|(?i:n/?a|null)|None|#[A-Z/0]+[!?]?");
+            Pattern.compile("\u2212[\\d.]+|\\([\\d.]+\\)|[\\d.]+-|-|(?i:n/?a|null)|None|#[A-Z/0]+[!?]?");
 
     private static final int MAX_MARK_CHARS = 32;
     private static final int BIG_INTEGER_DIGITS = 38;
@@ -55,6 +55,8 @@ final class Shape {
         NUMBER_LIKE_TEXT,
         /** Such as n/a or (1.5). */
         NUMBER_STAND_IN,
+        /** Empty text, which some writers of CSV use for null. */
+        BLANK,
         TEXT,
         ARRAY,
         OBJECT
@@ -135,6 +137,17 @@ final class Shape {
 
     /** A column's first type is its type for good, so a likely number never becomes text in silence. */
     private void settleGuess(String name, boolean isKey, Warnings warnings) {
+        Place blank = kinds.remove(Kind.BLANK);
+        if (kinds.isEmpty()) {
+            if (blank != null) {
+                kinds.put(Kind.TEXT, blank);
+                warnings.once(
+                        "text " + name,
+                        () -> "Field '" + name + "' has only empty text, as at " + blank
+                                + ", and is stored as text from now on. If those are nulls, add --null '\"\"'");
+            }
+            return;
+        }
         Place unclear = kinds.get(isKey ? Kind.FRACTION : Kind.NUMBER_LIKE_TEXT);
         if (unclear != null && only(Kind.INTEGER, Kind.FRACTION, Kind.NUMBER_LIKE_TEXT)) {
             String problem = isKey
@@ -157,7 +170,9 @@ final class Shape {
                     "text " + name,
                     () -> "Field '" + name + "' has numbers, but is stored as text because of " + kinds.get(Kind.TEXT));
         }
+        Place first = Collections.min(kinds.values());
         kinds.clear();
+        kinds.put(Kind.TEXT, first);
     }
 
     /** Every field is nullable, since a later push or write may lack it. */
@@ -165,40 +180,50 @@ final class Shape {
         return record(AvroTypes.ROW, "");
     }
 
-    /** The known type with the fields that only these values have. If they also lack one, it may be a misspelling. */
-    Schema widen(Schema known) {
-        Schema type = Types.nonNull(known);
-        Schema wider = type;
-        if (type.getType() == Schema.Type.ARRAY && elements != null) {
-            wider = Schema.createArray(elements.widen(type.getElementType()));
-        } else if (type.getType() == Schema.Type.RECORD
-                && type.getFields().stream().allMatch(field -> fields.containsKey(field.name()))) {
-            wider = widenRecord(type);
-        }
-        return wider.equals(type) ? known : known.isNullable() ? AvroTypes.nullable(wider) : wider;
+    /**
+     * A schema for these rows as input to a known one: the known type wherever there is one, else the inferred one.
+     *
+     * @param addsFields false to leave out the fields that the known schema lacks, for which the rows will be refused
+     */
+    Schema rowSchema(Schema known, boolean addsFields) {
+        return fitRecord(known, "", addsFields);
     }
 
-    private Schema widenRecord(Schema known) {
-        List<String> names = new ArrayList<>();
-        List<Schema> types = new ArrayList<>();
-        for (Schema.Field field : known.getFields()) {
-            names.add(field.name());
-            types.add(requireNonNull(fields.get(field.name())).widen(field.schema()));
+    private Schema fit(Schema known, String name, String path, boolean addsFields) {
+        Schema type = Types.nonNull(known);
+        if (type.getType() == Schema.Type.NULL) {
+            return schema(name, path);
         }
-        for (Map.Entry<String, Shape> field : fieldsInOrder()) {
-            if (names.stream().noneMatch(field.getKey()::equalsIgnoreCase)) {
-                types.add(field.getValue().schema(AvroTypes.nested(known.getName(), names.size()), field.getKey()));
-                names.add(field.getKey());
+        if (type.getType() == Schema.Type.ARRAY && elements != null) {
+            return Schema.createArray(elements.fit(type.getElementType(), name, path + "[]", addsFields));
+        }
+        if (type.getType() == Schema.Type.MAP && kinds.containsKey(Kind.OBJECT)) {
+            return Schema.createMap(becomeMap().fit(type.getValueType(), name, path + ".*", addsFields));
+        }
+        boolean isRecord = type.getType() == Schema.Type.RECORD && kinds.containsKey(Kind.OBJECT) && mapValues == null;
+        return isRecord ? fitRecord(type, path + ".", addsFields) : known;
+    }
+
+    private Schema fitRecord(Schema known, String prefix, boolean addsFields) {
+        Map<String, Schema> types = new LinkedHashMap<>();
+        for (Map.Entry<String, Shape> seen : fieldsInOrder()) {
+            Schema.Field field = Names.find(known, seen.getKey());
+            String name = AvroTypes.nested(known.getName(), known.getFields().size() + types.size());
+            String path = prefix + seen.getKey();
+            if (field != null) {
+                types.put(field.name(), seen.getValue().fit(field.schema(), name, path, addsFields));
+            } else if (addsFields) {
+                types.put(seen.getKey(), seen.getValue().schema(name, path));
             }
         }
-        boolean same = types.equals(
-                known.getFields().stream().map(Schema.Field::schema).toList());
-        return same ? known : AvroTypes.record(known.getFullName(), names, types);
+        return AvroTypes.record(known.getFullName(), List.copyOf(types.keySet()), List.copyOf(types.values()));
     }
 
     private Schema schema(String name, String path) {
         Schema type;
-        if (only(Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NUMBER_STAND_IN, Kind.NON_FINITE)) {
+        if (kinds.isEmpty()) {
+            type = Columns.UNTYPED;
+        } else if (only(Kind.BLANK, Kind.TEXT, Kind.NUMBER_LIKE_TEXT, Kind.NUMBER_STAND_IN, Kind.NON_FINITE)) {
             type = Schema.create(Schema.Type.STRING);
         } else if (only(Kind.BOOLEAN)) {
             type = Schema.create(Schema.Type.BOOLEAN);
@@ -288,6 +313,9 @@ final class Shape {
     }
 
     private static Kind kindOf(String text) {
+        if (text.isBlank()) {
+            return Kind.BLANK;
+        }
         if (NON_FINITE_NUMBERS.contains(text)) {
             return Kind.NON_FINITE;
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.input.InputOptions.Quotes;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Text as databases, warehouses, pandas and shell scripts write it. */
 class AwkwardTextTest {
+    private static final String TIMESTAMP = "{\"type\": \"long\", \"logicalType\": \"timestamp-millis\"}";
+
     @TempDir
     Path dir;
 
@@ -96,6 +99,46 @@ class AwkwardTextTest {
         assertThat(told.warnings()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id,v~1,                          | id,v~1,0.5                        | 0.5
+            id,v~1,\\N                       | id,V~1,true                       | true
+            id,v~1,                          | id,v~1,007                        | '007'
+            {'id':1,'v':null}                | id,v~1,3                          | 3
+            {'id':1,'v':[]}                  | {'id':1,'v':[{'a':1}]}            | [{'a':1}]
+            {'id':1,'v':{'a':null,'b':1}}    | {'id':1,'v':{'a':2.5,'b':1}}      | {'a':2.5,'b':1}
+            """)
+    void aColumnGetsItsTypeFromItsFirstValues(String first, String second, String value) throws IOException {
+        Dataset empty = load(first.replace('~', '\n').replace('\'', '"')).dataset();
+        assertThat(load(empty, second.replace('~', '\n').replace('\'', '"')).rows())
+                .isEqualTo(Map.of("1", "{'v':" + value + "}"));
+    }
+
+    @Test
+    void saysWhenQuotedBlanksWouldFixAColumnAsText() throws IOException {
+        String text = "\"id\",\"v\"\n\"1\",\"\"\n";
+        assertThat(load(text).warnings()).singleElement().asString().contains("'v'", "--null");
+        assertThat(load(load(text, null, List.of("\"\"")).dataset(), "id,v\n1,0.5\n")
+                        .rows())
+                .containsEntry("1", "{'v':0.5}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-04 13:06:07 UTC", "2026-03-04 05:06:07.000 -0800", "2026-03-04 14:06:07+01"})
+    void readsTimesAsWarehousesWriteThem(String time) throws IOException {
+        assertThat(load(typed(TIMESTAMP), "id,v\n1," + time).rows()).containsEntry("1", "{'v':'2026-03-04T13:06:07Z'}");
+    }
+
+    @Test
+    void takesNoNumberForAnotherThanItIs() throws IOException {
+        assertThatThrownBy(() -> load(typed(TIMESTAMP), "id,v\n1,20260101120000"))
+                .hasMessageContainingAll("line 2", "20260101120000");
+        assertThatThrownBy(() -> load(typed("\"long\""), "id,v\n1,1.5839201746502392e+18"))
+                .hasMessageContainingAll("line 2", "'v'", "digits");
+        assertThat(load(typed("\"long\""), "id,v\n1,3.0").rows()).containsEntry("1", "{'v':3}");
+        assertThat(load(typed("\"long\""), "{\"id\":\"1\",\"v\":\"3\"}").rows()).containsEntry("1", "{'v':3}");
+    }
+
     @Test
     void skipsTheRowNumbersOfPandasAndR() throws IOException {
         Map<String, String> rows = Map.of("7", "{'v':0.5}");
@@ -140,6 +183,16 @@ class AwkwardTextTest {
                 .mapToObj(i -> "{\"id\":" + i + ",\"k" + i + "\":1}\n")
                 .collect(joining());
         assertThatThrownBy(() -> load(text)).hasMessageContainingAll("different fields", "map");
+    }
+
+    private static Dataset typed(String type) {
+        return keyedBy("id").toBuilder().addSchemas("""
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "v", "type": %s}]}
+                """.formatted(type)).build();
+    }
+
+    private Loaded load(Dataset dataset, String text) throws IOException {
+        return Loaded.from(dataset, Files.writeString(dir.resolve("rows"), text));
     }
 
     private Loaded load(String text) throws IOException {

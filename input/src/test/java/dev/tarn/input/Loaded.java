@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -36,20 +37,28 @@ record Loaded(Dataset dataset, Map<String, String> rows, List<String> warnings) 
         try (InputFiles files = new InputFiles(paths, options).open(false)) {
             files.requireAllShards();
             Input input = new Input(files, before);
-            Dataset dataset = new SchemaPlan(before, input.schemas()).dataset();
-            DatasetCodec codec = DatasetCodec.of(dataset);
-            Map<String, String> rows = new ConcurrentSkipListMap<>();
-            Receiver<Row> collect = (row, place) -> {
-                String key = new String(row.key(codec), UTF_8);
-                byte[] value = row.value(codec);
-                byte[] json = Json.write(out -> codec.values().writeJson(value, out));
-                assertThat(rows.put(key, new String(json, UTF_8).replace('"', '\'')))
-                        .isNull();
-            };
-            AtomicLong progress = new AtomicLong();
-            input.read(Collections.nCopies(4, collect), progress::addAndGet);
-            assertThat(progress).hasValue(files.bytes());
-            return new Loaded(dataset, rows, warnings);
+            try {
+                return read(before, input, files, warnings);
+            } catch (TarnException e) {
+                return read(before, input.withNewTypes(false).orElseThrow(() -> e), files, warnings);
+            }
         }
+    }
+
+    private static Loaded read(Dataset before, Input input, InputFiles files, List<String> warnings) {
+        Dataset dataset = new SchemaPlan(before, input.schemas()).dataset();
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        Map<String, String> rows = new ConcurrentSkipListMap<>();
+        Receiver<Row> collect = (row, place) -> {
+            String key = new String(row.key(codec), UTF_8);
+            byte[] value = row.value(codec);
+            byte[] json = Json.write(out -> codec.values().writeJson(value, out));
+            assertThat(rows.put(key, new String(json, UTF_8).replace('"', '\'')))
+                    .isNull();
+        };
+        AtomicLong progress = new AtomicLong();
+        input.read(Collections.nCopies(4, collect), progress::addAndGet);
+        assertThat(progress).hasValue(files.bytes());
+        return new Loaded(dataset, rows, warnings);
     }
 }

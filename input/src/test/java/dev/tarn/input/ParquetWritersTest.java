@@ -24,6 +24,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files as pandas, Polars, PyArrow and DuckDB write them. make_writers.py, beside them, has their content. */
 class ParquetWritersTest {
     @Test
+    void aDurationIsTheSameFromEveryWriter() {
+        List<String> files = List.of("wait-pandas", "wait-polars", "wait-duckdb", "wait-seconds", "wait-spark");
+        for (String first : files) {
+            for (String second : files) {
+                assertThat(load(load(first).dataset(), second).rows())
+                        .as("%s after %s", second, first)
+                        .isEqualTo(Map.of("1", "{'wait':'PT1M30S'}"));
+            }
+        }
+        assertThat(load("wait-nested").rows()).containsEntry("1", "{'trip':{'n':90,'waits':{'a':['PT1M30S']}}}");
+    }
+
+    @Test
+    void aColumnMayBeEmptyOnAnyNight() {
+        Map<String, String> filled = Map.of("1", "{'tags':['a'],'seen':'2026-01-01T00:00:00'}");
+        Map<String, String> unfilled = Map.of("1", "{'tags':[],'seen':null}");
+        assertThat(load(load("filled").dataset(), "unfilled").rows()).isEqualTo(unfilled);
+        assertThat(load("unfilled").rows()).isEqualTo(unfilled);
+        assertThat(load(load("unfilled").dataset(), "filled").rows()).isEqualTo(filled);
+    }
+
+    @Test
     void refusesCountsOfMonths() {
         assertThatThrownBy(() -> load("months")).hasMessageContainingAll("column wait", "months");
         assertThatThrownBy(() -> load("period")).hasMessageContainingAll("column month", "to_timestamp");

@@ -16,9 +16,12 @@ import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
@@ -31,7 +34,7 @@ public final class PushJob {
     public enum Option {
         /** Load the push, but don't serve it until it is released. */
         HOLD,
-        /** Accept an empty push, or a key count far from the current version's. */
+        /** Accept an empty push, a key count far from the current version's, or a missing column. */
         CONFIRM
     }
 
@@ -44,6 +47,7 @@ public final class PushJob {
     private final BlockSender sender;
     private volatile PushTarget target;
     private volatile boolean writing = true;
+    private volatile @Nullable PushColumns columns;
 
     private PushJob(TarnClient client, Dataset dataset, long pushId) {
         this.admin = client.admin();
@@ -117,6 +121,18 @@ public final class PushJob {
         return seal(results, options).thenCompose(unused -> awaitDone());
     }
 
+    /**
+     * Refuses inputs that lack a served column, and has the manifest say what they lack. Call it before any task.
+     *
+     * @param inputs their schemas, each with a name for messages
+     */
+    public PushColumns checkColumns(SchemaPlan plan, Map<Schema, String> inputs, Option... options) {
+        PushColumns checked = new PushColumns(dataset, plan.dataset());
+        checked.check(inputs, List.of(options).contains(Option.CONFIRM));
+        columns = checked;
+        return checked;
+    }
+
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which is for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         if (!List.of(options).contains(Option.CONFIRM)) {
@@ -128,9 +144,11 @@ public final class PushJob {
 
     /** Names the attempts that count, one for each task. If that is refused, the push is aborted. */
     public CompletableFuture<Void> seal(Collection<TaskResult> results, Option... options) {
+        Manifest manifest = TaskResult.manifest(target, results);
+        PushColumns checked = columns;
         SealPush seal = SealPush.newBuilder()
                 .setPushId(target.pushId())
-                .setManifest(TaskResult.manifest(target, results))
+                .setManifest(checked == null ? manifest : checked.describe(manifest))
                 .setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(List.of(options).contains(Option.CONFIRM))
                 .build();

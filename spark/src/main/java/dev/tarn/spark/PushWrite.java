@@ -14,6 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -46,7 +47,9 @@ record PushWrite(WriteOptions options) implements V1Write {
     private void write(Dataset<Row> rows, SparkType type, TarnPush push) {
         PushJob.Option[] sealOptions = options.toSeal();
         boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
-        SchemaPlan schemas = new SchemaPlan(push.job.dataset(), Map.of(type.schema(), "The data frame"));
+        Map<Schema, String> inputs = Map.of(type.schema(), "The data frame");
+        SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
+        push.job.checkColumns(schemas, inputs, sealOptions);
         if (!confirmed) {
             schemas.requireShown();
         }

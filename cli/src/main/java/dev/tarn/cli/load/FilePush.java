@@ -11,6 +11,7 @@ import dev.tarn.input.Receiver;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.DuplicateKeyException;
+import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
@@ -65,8 +66,8 @@ public final class FilePush {
                     throw e;
                 }
                 // The first try's attempts aren't in the manifest, so what they wrote doesn't count.
-                Input wider = input.withNewColumns().orElseThrow(() -> e);
-                notes.accept("The input has new columns, which are added to the schema.");
+                Input wider = input.withNewTypes(true).orElseThrow(() -> e);
+                notes.accept("The input has new columns or types, which are added to the schema.");
                 return push(wider, files, options);
             }
         } catch (IOException | RuntimeException e) {
@@ -81,12 +82,22 @@ public final class FilePush {
 
     private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
+        PushColumns columns = job.checkColumns(schemas, input.declaredColumns(), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+        if (!List.of(options).contains(PushJob.Option.CONFIRM)) {
+            schemas.requireShown();
+            codec = codec.newestOnly();
+        }
         if (compress && job.target().dictionary() == null) {
             await(job.compress(sample(input, codec)));
         }
         List<TaskResult> results = write(input, files.bytes(), codec);
         files.requireUnchanged();
+        // JSON may leave out a null, so this is no proof of a mistake.
+        List<String> unseen = columns.addLacked(input.notInJson());
+        if (!unseen.isEmpty()) {
+            notes.accept("Warning: no row has " + unseen + ", which the dataset serves.");
+        }
         job.checkKeyCount(results, options);
         schemas.register(admin);
         sealing = true;

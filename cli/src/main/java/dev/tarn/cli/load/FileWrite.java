@@ -7,46 +7,63 @@ import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.InputOptions;
 import dev.tarn.input.Receiver;
+import dev.tarn.input.write.RowWrites;
+import dev.tarn.input.write.WriteRules;
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 
-/** Streams an input's rows as puts. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
+/** Streams an input's rows. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
 public final class FileWrite {
-    private FileWrite() {}
+    private final Input input;
+    private final SchemaPlan schemas;
+    private final RowWrites writes;
+
+    private FileWrite(Input input, Dataset dataset, WriteRules rules) {
+        this.input = input;
+        schemas = new SchemaPlan(dataset, input.schemas());
+        writes = new RowWrites(schemas.dataset(), rules);
+    }
 
     /** Returns the number of rows, all saved. A failure says which were. */
-    public static long run(TarnClient client, String name, Path path, InputOptions options) {
+    public static long run(TarnClient client, String name, Path path, InputOptions options, WriteRules rules) {
         Dataset dataset = await(client.admin().describe(name));
         boolean needsInference =
                 dataset.getSchemasCount() == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
         try (InputFiles files = new InputFiles(List.of(path), options).open(!needsInference)) {
-            Input input = new Input(files, dataset);
-            SchemaPlan schemas = new SchemaPlan(dataset, input.schemas());
+            FileWrite write = new FileWrite(new Input(files, dataset), dataset, rules);
             if (files.canBeReadAgain()) {
-                check(input, DatasetCodec.of(schemas.dataset()));
+                write = write.checked(dataset, rules);
+                files.requireUnchanged();
             }
-            schemas.register(client.admin());
-            window = new WriteWindow(client.raw(name), schemas);
-            input.read(List.of(window.receiver()), bytes -> {});
+            write.schemas.register(client.admin());
+            window = new WriteWindow(client.raw(name), write.schemas);
+            write.input.read(List.of(window.receiver(write.writes)), bytes -> {});
             return window.finish();
         } catch (TarnException e) {
             throw window == null ? WriteWindow.nothingSaved(e) : window.account(e);
         }
     }
 
-    private static void check(Input input, DatasetCodec codec) {
-        Receiver<Row> encode = (row, place) -> {
-            Limits.checkKey(row.key(codec));
-            Limits.checkValue(row.value(codec));
-        };
+    /** This, or the same with first types for columns that have had only nulls. */
+    private FileWrite checked(Dataset dataset, WriteRules rules) {
+        try {
+            check();
+            return this;
+        } catch (TarnException e) {
+            FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules);
+            typed.check();
+            return typed;
+        }
+    }
+
+    private void check() {
+        Receiver<Row> encode = (row, place) -> writes.of(row);
         input.read(Collections.nCopies(Input.threads(), encode), bytes -> {});
     }
 }

@@ -3,22 +3,15 @@ package dev.tarn.cli.load;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Names;
 import dev.tarn.records.Schemas;
+import dev.tarn.records.Times;
 import dev.tarn.records.Types;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -27,14 +20,6 @@ import org.apache.avro.generic.GenericFixed;
 /** How late a row is: one of its columns as a number. It reads the encoded value, so all formats rank alike. */
 final class RowRank {
     private static final Conversions.DecimalConversion DECIMALS = new Conversions.DecimalConversion();
-    private static final DateTimeFormatter ISO = new DateTimeFormatterBuilder()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE)
-            .optionalStart()
-            .appendLiteral('T')
-            .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .optionalStart()
-            .appendOffsetId()
-            .toFormatter(Locale.ROOT);
 
     private final DatasetCodec codec;
     private final String column;
@@ -43,8 +28,8 @@ final class RowRank {
 
     RowRank(DatasetCodec codec, String column) {
         Schemas schemas = codec.schemas();
-        Schema value = schemas.value(schemas.newestId());
-        Schema.Field field = value.getField(column);
+        Schema value = schemas.newestValue();
+        Schema.Field field = Names.find(value, column);
         if (field == null) {
             throw new TarnException(
                     ErrorCode.INVALID,
@@ -75,12 +60,9 @@ final class RowRank {
     /** Text has no order that can be trusted, unless it is a time. One without a zone counts as UTC. */
     private BigDecimal seconds(String text) {
         try {
-            TemporalAccessor parsed = ISO.parse(text.replace(' ', 'T'));
-            Instant time = LocalDate.from(parsed)
-                    .atTime(Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT))
-                    .toInstant(Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC));
+            Instant time = Times.parseInstant(text);
             return BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9));
-        } catch (DateTimeParseException e) {
+        } catch (DateTimeException e) {
             throw unranked('"' + text + '"');
         }
     }

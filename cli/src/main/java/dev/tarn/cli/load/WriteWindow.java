@@ -7,11 +7,11 @@ import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
+import dev.tarn.input.write.Change;
+import dev.tarn.input.write.RowWrites;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,12 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteWindow {
     private static final int BATCH_ROWS = 2_000;
     private static final long BATCH_BYTES = 1 << 20;
-    /** With a row counted as larger than the client counts it, no batch is ever held back or refused as OVERLOADED. */
-    private static final long WINDOW_BYTES = Limits.UNSAVED_PARTITION_BYTES;
 
-    private static final int ROW_OVERHEAD_BYTES = 256;
-
-    private record Batch(Place first, Place last, int rows, long bytes, CompletableFuture<WriteResult> result) {}
+    private record Batch(Place first, Place last, int rows, CompletableFuture<WriteResult> result) {}
 
     private final RawDataset target;
     private final SchemaPlan schemas;
@@ -37,7 +33,6 @@ final class WriteWindow {
     private final List<Write> writes = new ArrayList<>();
     private final List<Place> places = new ArrayList<>();
     private long batchBytes;
-    private long bytesInFlight;
     private long savedRows;
     private @Nullable TarnException failure;
     /** The rows from the first batch that failed to the last that may have been saved. */
@@ -50,18 +45,16 @@ final class WriteWindow {
         this.schemas = schemas;
     }
 
-    Receiver<Row> receiver() {
-        DatasetCodec codec = DatasetCodec.of(schemas.dataset());
+    Receiver<Row> receiver(RowWrites rows) {
         return new Receiver<>() {
             @Override
             public void accept(Row row, Place place) {
-                add(row.key(codec), row.value(codec), place);
+                add(rows.of(row), place);
             }
 
             @Override
             public void pause() {
                 send();
-                settle(WINDOW_BYTES);
                 throwIfFailed();
             }
         };
@@ -70,7 +63,7 @@ final class WriteWindow {
     /** Waits for the rest, and returns the number of rows. */
     long finish() {
         send();
-        settle(0);
+        settle(true);
         throwIfFailed();
         return savedRows;
     }
@@ -78,7 +71,7 @@ final class WriteWindow {
     /** Saves the good rows before the one at fault, and adds to the failure what was saved and what wasn't. */
     TarnException account(TarnException cause) {
         send();
-        settle(0);
+        settle(true);
         String saved =
                 savedRows == 1 ? "The first row was saved" : "The first %,d rows were saved".formatted(savedRows);
         if (lastInDoubt != null) {
@@ -97,34 +90,33 @@ final class WriteWindow {
         return new TarnException(cause.code(), cause.getMessage() + ". Nothing was saved.", cause);
     }
 
-    private void add(byte[] key, byte[] value, Place place) {
-        Limits.checkValue(value);
-        writes.add(Write.put(key, value));
+    private void add(List<Change> changes, Place place) {
+        for (Change change : changes) {
+            writes.add(change.toWrite());
+            batchBytes += change.bytes();
+        }
         places.add(place);
-        batchBytes += ROW_OVERHEAD_BYTES + (long) key.length + value.length;
         if (writes.size() >= BATCH_ROWS || batchBytes >= BATCH_BYTES) {
             send();
-            settle(WINDOW_BYTES);
         }
     }
 
     private void send() {
-        if (!writes.isEmpty() && failure == null) {
+        await(target.room());
+        settle(false);
+        if (!places.isEmpty() && failure == null) {
             List<Write> batch = List.copyOf(writes);
             CompletableFuture<WriteResult> result = target.writeAsync(schemas.guard(batch), null);
-            inFlight.add(new Batch(places.getFirst(), places.getLast(), batch.size(), batchBytes, result));
-            bytesInFlight += batchBytes;
+            inFlight.add(new Batch(places.getFirst(), places.getLast(), places.size(), result));
         }
         writes.clear();
         places.clear();
         batchBytes = 0;
     }
 
-    private void settle(long downToBytes) {
-        while (!inFlight.isEmpty()
-                && (bytesInFlight > downToBytes || inFlight.element().result.isDone())) {
+    private void settle(boolean all) {
+        while (!inFlight.isEmpty() && (all || inFlight.element().result.isDone())) {
             Batch batch = inFlight.remove();
-            bytesInFlight -= batch.bytes;
             WriteResult result = await(batch.result);
             if (failure == null && result.saved()) {
                 savedRows += batch.rows;

@@ -1,109 +1,116 @@
 package dev.tarn.input.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Utf8;
-import dev.tarn.client.Write;
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.input.write.Change;
+import dev.tarn.input.write.RowWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Row;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a message of a user's topic into a write. The key comes from the value's key columns if it has them all, and
- * otherwise from the message's key, as text. A dataset of bytes takes both as they are.
+ * Turns a message of a user's topic into writes. The key comes from the value's key columns if it has them all, and
+ * otherwise from the message's key. A dataset of bytes takes both as they are.
  */
 final class MessageDecoder {
+    /** Shows the messages around one. */
+    interface Neighbours extends BiConsumer<ConsumerRecord<byte[], byte[]>, Consumer<ConsumerRecord<byte[], byte[]>>> {}
+
     private final @Nullable GenericDatumReader<GenericRecord> avro;
-    private DatasetCodec codec;
-
-    /** A message's key has been seen to differ from its row's, as it does in quotes or in an envelope. */
-    private boolean keysDiffer;
-
-    /** A put, or without a value a delete. */
-    record Change(byte[] key, byte @Nullable [] value) {
-        Write toWrite() {
-            return value == null ? Write.delete(key) : Write.put(key, value);
-        }
-
-        long bytes() {
-            return (long) key.length + (value == null ? 0 : value.length);
-        }
-    }
+    private final MessageKeys keys;
+    private final Neighbours neighbours;
+    private RowWrites writes;
+    private boolean lookedAround;
 
     /** With a schema, values are plain Avro binary; without, JSON objects. */
-    MessageDecoder(DatasetCodec codec, @Nullable Schema avroSchema) {
-        this.codec = codec;
+    MessageDecoder(
+            RowWrites writes, @Nullable Schema avroSchema, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
+        this.writes = writes;
         this.avro = avroSchema == null ? null : new GenericDatumReader<>(avroSchema);
+        this.keys = new MessageKeys(keyFormat);
+        this.neighbours = neighbours;
     }
 
-    void use(DatasetCodec newer) {
-        codec = newer;
+    void use(RowWrites newer) {
+        writes = newer;
     }
 
-    Change decode(byte @Nullable [] messageKey, byte @Nullable [] value) {
-        if (value == null) {
-            if (keysDiffer) {
-                throw new TarnException(
-                        ErrorCode.INVALID,
-                        "the delete would miss its row, since this topic's message keys are not the key columns' text");
-            }
-            return new Change(key(messageKey), null);
+    List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+        if (message.value() == null) {
+            return List.of(Change.delete(messageKey(message)));
         }
-        if (codec.isBytes()) {
-            Limits.checkValue(value);
-            return new Change(key(messageKey), value);
+        if (codec().isBytes()) {
+            Limits.checkValue(message.value());
+            return List.of(Change.put(messageKey(message), message.value()));
         }
-        if (avro == null) {
-            JsonNode row = Json.parse(value);
-            byte[] encoded = codec.values().fromJsonRow(row);
-            return new Change(key(messageKey, row::has, () -> codec.keys().fromJsonRow(row)), encoded);
-        }
-        GenericRecord row = read(avro, value);
-        byte[] encoded = codec.values().fromRecord(row);
-        return new Change(key(messageKey, row::hasField, () -> codec.keys().fromRow(row)), encoded);
+        Row row = parse(message.value());
+        byte[] key = rowKey(message, row);
+        return writes.of(key != null ? key : messageKey(message), row);
     }
 
-    private byte[] key(byte @Nullable [] messageKey, Predicate<String> valueHas, Supplier<byte[]> fromValue) {
-        if (!codec.schemas().keyColumns().stream().allMatch(valueHas)) {
-            return key(messageKey);
+    /** Null unless the row has the key columns. */
+    private byte @Nullable [] rowKey(ConsumerRecord<byte[], byte[]> message, Row row) {
+        if (!writes.hasKey(row)) {
+            return null;
         }
-        byte[] key = fromValue.get();
-        keysDiffer = keysDiffer || (messageKey != null && namesAnother(messageKey, key));
+        byte[] key = row.key(codec());
+        if (message.key() != null) {
+            keys.learn(message.key(), key, codec().keys());
+        }
         return key;
     }
 
-    private boolean namesAnother(byte[] messageKey, byte[] key) {
+    private byte[] messageKey(ConsumerRecord<byte[], byte[]> message) {
+        if (message.key() == null) {
+            throw new TarnException(ErrorCode.INVALID, "the message has no key, and no value with the key columns");
+        }
+        if (codec().isBytes()) {
+            return codec().keys().fromJava(message.key());
+        }
+        if (!lookedAround && !keys.hasLearned()) {
+            neighbours.accept(message, this::learnFrom);
+            lookedAround = true;
+        }
+        return keys.rowKey(message.key(), codec().keys());
+    }
+
+    private void learnFrom(ConsumerRecord<byte[], byte[]> message) {
         try {
-            return !Arrays.equals(messageKey, key) && !Arrays.equals(key(messageKey), key);
-        } catch (TarnException noKeyAtAll) {
-            return true;
+            if (message.value() != null) {
+                var _ = rowKey(message, parse(message.value()));
+            }
+        } catch (TarnException bad) {
+            // It teaches nothing, and is reported when its turn comes.
         }
     }
 
-    private byte[] key(byte @Nullable [] messageKey) {
-        if (messageKey == null) {
-            throw new TarnException(ErrorCode.INVALID, "the message has no key, and no value with the key columns");
+    private Row parse(byte[] value) {
+        if (avro != null) {
+            return new Row.Avro(read(avro, value));
         }
-        if (codec.isBytes()) {
-            return codec.keys().fromJava(messageKey);
+        JsonNode row = Json.parse(value);
+        if (!row.isObject()) {
+            throw new TarnException(ErrorCode.INVALID, "the value is not a JSON object");
         }
-        if (!Utf8.isWellFormed(messageKey)) {
-            throw new TarnException(ErrorCode.INVALID, "the message's key is not UTF-8 text");
-        }
-        return codec.keys().fromText(new String(messageKey, UTF_8));
+        return new Row.Json(row);
+    }
+
+    private DatasetCodec codec() {
+        return writes.codec();
     }
 
     private static GenericRecord read(GenericDatumReader<GenericRecord> reader, byte[] value) {

@@ -1,24 +1,25 @@
 package dev.tarn.input.kafka;
 
-import dev.tarn.input.kafka.MessageDecoder.Change;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import dev.tarn.input.kafka.Note.Intent;
+import dev.tarn.input.write.Change;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -29,16 +30,18 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds a dataset from a topic so that a crash loses nothing and takes no key backward.
+ * Feeds a dataset from a topic so that a crash loses nothing, takes no key backward, and counts no message twice.
  *
- * <p>A plain replay from the committed offset would write a key's old values again after its newest. So a batch writes
- * only each key's last message, and before it writes anything it commits its start offset with its end as a note.
- * Whoever finds such a note reads at least that far before writing, and thus writes for each key that same message or
- * a later one.
+ * <p>A plain replay from the committed offset would write a key's old values again after its newest. So before a feed
+ * writes a {@link Batch}, it commits the batch's start offset with its end as a {@link Note}. Whoever finds such a note
+ * reads at least that far before writing, and thus writes for each key that same state or a later one.
  *
  * <p>The commit fences a member that has lost its partitions, but not its writes that are still on their way, or that
  * it sends on waking from a freeze. So each write counts only if the log takes it within a window of time, the note
  * says when that window ends, and the next writer's window starts after it.
+ *
+ * <p>Replicas ignore a write whose id they saw shortly before. If a batch was first sent longer ago than that, the feed
+ * looks in the log for the ids that counted, and leaves those out.
  *
  * <p>The consumer must revoke all partitions in every rebalance, as the eager assignors do.
  */
@@ -48,20 +51,24 @@ final class TopicFeed {
 
     private static final long BROKER_CLOCK_SLACK_MS = 1_000;
     private static final long RETRY_MS = 1_000;
-    private static final Pattern NOTE_PARTS = Pattern.compile("tarn-1 writing to ([0-9]{1,18}) until ([0-9]{1,18})");
+    private static final long NEVER = Long.MAX_VALUE;
     private static final Duration POLL = Duration.ofMillis(200);
-    private static final long REQUEST_BYTES = Limits.REQUEST_BYTES / 4;
     private static final Set<ErrorCode> PASSING =
             EnumSet.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
 
     /** The world outside the topic. */
     interface Sink {
-        /** Returns null to skip the message. */
-        @Nullable
-        Change decode(ConsumerRecord<byte[], byte[]> message);
+        /** Empty to skip the message. */
+        List<Change> decode(ConsumerRecord<byte[], byte[]> message);
 
         /** Throws unless all are saved within the window; with OUTCOME_UNKNOWN if some may yet be. */
         void write(List<Change> changes, long fromMs, long untilMs);
+
+        /** Tells which of these changes, all with ids, counted between two times that have passed. */
+        Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs);
+
+        /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
+        void checkHole(TopicPartition source, long ageMs);
 
         long nowMs();
 
@@ -70,22 +77,32 @@ final class TopicFeed {
 
     private final Consumer<byte[], byte[]> consumer;
     private final Sink sink;
-    private final Map<ByteBuffer, Change> batch = new LinkedHashMap<>();
+    private final String name;
+    private final Batch batch;
+    private final Map<TopicPartition, Progress> assigned = new HashMap<>();
     private final Map<TopicPartition, Long> starts = new HashMap<>();
     private final Map<TopicPartition, Long> mustReach = new HashMap<>();
-    private final Set<TopicPartition> assigned = new HashSet<>();
-    /** Partitions whose batch is saved, while their commit still has its note. */
+    /** Partitions whose progress is saved, but not yet committed. */
     private final Map<TopicPartition, OffsetAndMetadata> saved = new HashMap<>();
 
+    private PeekingIterator<ConsumerRecord<byte[], byte[]>> polled =
+            Iterators.peekingIterator(Collections.emptyIterator());
     private boolean joined;
     private boolean notesRead = true;
     private long writes;
     /** No earlier write whose outcome is unknown can count from this time on. */
     private long clearFromMs;
+    /** No write of the batch can have counted before this. */
+    private long firstSentMs = NEVER;
+    /** The same, from this time on. */
+    private long sentUntilMs;
 
-    TopicFeed(Consumer<byte[], byte[]> consumer, String topic, Sink sink) {
+    /** @param name differs from that of any other feed of the dataset, and starts the ids of its writes */
+    TopicFeed(Consumer<byte[], byte[]> consumer, String topic, String name, boolean ordered, Sink sink) {
         this.consumer = consumer;
         this.sink = sink;
+        this.name = name;
+        this.batch = new Batch(ordered);
         consumer.subscribe(List.of(topic), new Rebalances());
     }
 
@@ -97,30 +114,43 @@ final class TopicFeed {
     boolean hasSaved(Map<TopicPartition, Long> ends) {
         return joined
                 && notesRead
+                && !polled.hasNext()
                 && starts.isEmpty()
                 && mustReach.isEmpty()
-                && assigned.stream().allMatch(source -> consumer.position(source) >= ends.getOrDefault(source, 0L));
+                && assigned.keySet().stream()
+                        .allMatch(source -> consumer.position(source) >= ends.getOrDefault(source, 0L));
     }
 
-    /** Polls once, and writes the batch if it is complete. */
-    void step() {
-        for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
-            starts.putIfAbsent(new TopicPartition(message.topic(), message.partition()), message.offset());
-            Change change = sink.decode(message);
-            if (change != null) {
-                batch.put(ByteBuffer.wrap(change.key()), change);
-            }
+    /**
+     * Polls once, and writes the batch if it is complete.
+     *
+     * @param ends of the partitions, as they were at {@code endsMs} or later
+     */
+    void step(Map<TopicPartition, Long> ends, long endsMs) {
+        if (!polled.hasNext()) {
+            polled = Iterators.peekingIterator(consumer.poll(POLL).iterator());
+        }
+        // If a message can't be decoded for now, the next step goes on with it.
+        for (; polled.hasNext(); polled.next()) {
+            take(requireNonNull(polled.peek()));
         }
         if (!notesRead) {
             readNotes();
         }
+        long nowMs = sink.nowMs();
+        assigned.forEach((source, progress) -> {
+            progress.readTo(consumer.position(source), nowMs, ageMs -> sink.checkHole(source, ageMs));
+            if (ends.containsKey(source) && endsMs > progress.caughtUpMs()) {
+                progress.aimAt(ends.get(source), endsMs);
+            }
+        });
         mustReach.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
         if (mustReach.isEmpty()) {
             consumer.resume(consumer.paused());
             save();
         } else {
             // Only the batch that was cut short may grow, which bounds its size.
-            consumer.pause(assigned.stream()
+            consumer.pause(assigned.keySet().stream()
                     .filter(source -> !mustReach.containsKey(source))
                     .toList());
         }
@@ -133,12 +163,28 @@ final class TopicFeed {
         }
     }
 
+    private void take(ConsumerRecord<byte[], byte[]> message) {
+        TopicPartition source = new TopicPartition(message.topic(), message.partition());
+        List<Change> changes = sink.decode(message);
+        starts.putIfAbsent(source, message.offset());
+        progress(source).countMessage();
+        for (int part = 0; part < changes.size(); part++) {
+            batch.add(changes.get(part), name + "-" + message.partition() + "-" + message.offset() + "-" + part);
+        }
+    }
+
     private void readNotes() {
-        consumer.committed(assigned).forEach((source, commit) -> {
-            if (commit != null && !commit.metadata().isEmpty()) {
-                Matcher note = parseNote(source, commit.metadata());
-                mustReach.put(source, Long.parseLong(note.group(1)));
-                keepClearOf(Long.parseLong(note.group(2)));
+        consumer.committed(assigned.keySet()).forEach((source, commit) -> {
+            if (commit == null) {
+                return;
+            }
+            Note note = Note.parse(source, commit.metadata());
+            progress(source).resume(commit.offset(), note.caughtUpMs());
+            if (note.intent() != null) {
+                mustReach.put(source, note.intent().end());
+                firstSentMs = Math.min(firstSentMs, note.intent().fromMs());
+                sentUntilMs = Math.max(sentUntilMs, note.intent().untilMs());
+                keepClearOf(note.intent().untilMs());
             }
         });
         if (!mustReach.isEmpty()) {
@@ -151,50 +197,65 @@ final class TopicFeed {
         clearFromMs = Math.max(clearFromMs, untilMs + BROKER_CLOCK_SLACK_MS);
     }
 
-    private static Matcher parseNote(TopicPartition source, String note) {
-        Matcher parts = NOTE_PARTS.matcher(note);
-        if (!parts.matches()) {
-            throw new TarnException(
-                    ErrorCode.CONFLICT,
-                    "The group's offset of " + source + " is from another program or a newer Tarn: '" + note + "'");
-        }
-        return parts;
-    }
-
     private void save() {
-        if (starts.isEmpty()) {
-            finish();
+        boolean idle = starts.isEmpty();
+        if (!idle && !saveBatch()) {
             return;
         }
-        Queue<List<Change>> unsaved = new ArrayDeque<>(requests());
+        assigned.forEach((source, progress) -> {
+            long position = consumer.position(source);
+            if (progress.savedTo(position) || starts.containsKey(source)) {
+                saved.put(source, offset(source, position, null));
+            }
+        });
+        forgetBatch();
+        if (idle) {
+            finish();
+        }
+    }
+
+    /** If the group has moved on, the batch stays until the rebalance drops it, or the next step commits it. */
+    private boolean saveBatch() {
+        Queue<List<Change>> unsaved = new ArrayDeque<>(batch.requests());
         do {
+            long fromMs = Math.max(sink.nowMs() - WINDOW_MS, clearFromMs);
             long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
-            // If the group has moved on, the batch stays until the rebalance drops it, or the next step commits it.
+            long earlierUntilMs = sentUntilMs;
+            firstSentMs = Math.min(firstSentMs, fromMs);
             if (!commit(intent(untilMs))) {
-                return;
+                return false;
             }
             saved.clear();
-            write(unsaved, untilMs);
+            write(unsaved, earlierUntilMs, fromMs, untilMs);
         } while (!unsaved.isEmpty());
-        writes += batch.size();
-        starts.keySet().forEach(source -> saved.put(source, new OffsetAndMetadata(consumer.position(source))));
-        batch.clear();
-        starts.clear();
+        return true;
     }
 
     private Map<TopicPartition, OffsetAndMetadata> intent(long untilMs) {
         Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
-        starts.forEach((source, start) -> intent.put(
-                source,
-                new OffsetAndMetadata(start, "tarn-1 writing to " + consumer.position(source) + " until " + untilMs)));
+        starts.forEach((source, start) ->
+                intent.put(source, offset(source, start, new Intent(consumer.position(source), firstSentMs, untilMs))));
         return intent;
     }
 
-    /** Removes the requests that it saves. A batch has one write for each key, so it does no harm to repeat one. */
-    private void write(Queue<List<Change>> requests, long untilMs) {
+    private OffsetAndMetadata offset(TopicPartition source, long offset, @Nullable Intent intent) {
+        return new OffsetAndMetadata(offset, new Note(progress(source).caughtUpMs(), intent).text());
+    }
+
+    /** Removes the requests that it saves. */
+    private void write(Queue<List<Change>> requests, long earlierUntilMs, long fromMs, long untilMs) {
         try {
+            Predicate<Change> counted = earlierUntilMs > 0 && untilMs - firstSentMs >= Limits.ID_WINDOW_MS
+                    ? counted(requests, earlierUntilMs)
+                    : change -> false;
+            sentUntilMs = Math.max(sentUntilMs, untilMs);
             for (; !requests.isEmpty(); requests.remove()) {
-                sink.write(requests.element(), clearFromMs, untilMs);
+                List<Change> changes =
+                        requests.element().stream().filter(counted.negate()).toList();
+                if (!changes.isEmpty()) {
+                    sink.write(changes, fromMs, untilMs);
+                }
+                writes += changes.size();
             }
         } catch (TarnException e) {
             if (!PASSING.contains(e.code())) {
@@ -207,20 +268,23 @@ final class TopicFeed {
         }
     }
 
-    private List<List<Change>> requests() {
-        List<List<Change>> requests = new ArrayList<>();
-        long bytes = 0;
-        for (Change change : batch.values()) {
-            if (requests.isEmpty()
-                    || bytes >= REQUEST_BYTES
-                    || requests.getLast().size() == Limits.KEYS_PER_REQUEST) {
-                requests.add(new ArrayList<>());
-                bytes = 0;
-            }
-            requests.getLast().add(change);
-            bytes += change.bytes();
-        }
-        return requests;
+    private Predicate<Change> counted(Queue<List<Change>> requests, long untilMs) {
+        List<Change> withIds = requests.stream()
+                .flatMap(List::stream)
+                .filter(change -> change.id() != null)
+                .toList();
+        return withIds.isEmpty() ? change -> false : sink.counted(withIds, firstSentMs, untilMs);
+    }
+
+    private void forgetBatch() {
+        batch.clear();
+        starts.clear();
+        firstSentMs = NEVER;
+        sentUntilMs = 0;
+    }
+
+    private Progress progress(TopicPartition source) {
+        return assigned.computeIfAbsent(source, _ -> new Progress());
     }
 
     private boolean commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
@@ -235,7 +299,7 @@ final class TopicFeed {
     private final class Rebalances implements ConsumerRebalanceListener {
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-            assigned.addAll(partitions);
+            partitions.forEach(TopicFeed.this::progress);
             joined = true;
             notesRead = false;
         }
@@ -248,8 +312,8 @@ final class TopicFeed {
 
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
-            List.of(batch, starts, mustReach, saved).forEach(Map::clear);
-            assigned.clear();
+            List.of(assigned, mustReach, saved).forEach(Map::clear);
+            forgetBatch();
             joined = false;
         }
     }

@@ -4,38 +4,85 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.input.write.RowWrites;
+import dev.tarn.input.write.WriteRules;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.records.DatasetCodec;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.avro.SchemaBuilder;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageDecoderTest {
-    private static final byte[] ROW = "{\"id\":\"ann\",\"n\":1}".getBytes(UTF_8);
+    private static final String ROW = "{'id':'ann','n':1}";
+    private static final Dataset DATASET = Dataset.newBuilder()
+            .setSpec(DatasetSpec.newBuilder().setName("test").addKeyColumns("id"))
+            .addSchemas(SchemaBuilder.record("R")
+                    .fields()
+                    .requiredString("id")
+                    .requiredInt("n")
+                    .endRecord()
+                    .toString())
+            .build();
 
-    private final MessageDecoder decoder = new MessageDecoder(
-            DatasetCodec.of(Dataset.newBuilder()
-                    .setSpec(DatasetSpec.newBuilder().setName("test").addKeyColumns("id"))
-                    .addSchemas(SchemaBuilder.record("R")
-                            .fields()
-                            .requiredString("id")
-                            .requiredInt("n")
-                            .endRecord()
-                            .toString())
-                    .build()),
-            null);
+    private final List<ConsumerRecord<byte[], byte[]>> neighbours = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ann", "'ann'", "{'id':'ann'}", "{'schema':{},'payload':{'id':'ann'}}"})
+    void deletesTheRowThatPutsOfTheSameKeyWrite(String key) {
+        MessageDecoder running = decoder(null);
+        assertThat(rowKey(running, key, ROW)).isEqualTo("ann");
+        assertThat(rowKey(running, key, null)).isEqualTo("ann");
+
+        neighbours.add(message(key.replace("ann", "bob"), ROW.replace("ann", "bob")));
+        assertThat(rowKey(decoder(null), key, null)).isEqualTo("ann");
+    }
 
     @Test
-    void deletesByTheKeyThatPutsHave() {
-        byte[] key = "ann".getBytes(UTF_8);
-        assertThat(decoder.decode(key, ROW).key()).isEqualTo(key);
-        assertThat(decoder.decode(key, null).key()).isEqualTo(key);
+    void keepsQuotesThatArePartOfTheKeys() {
+        neighbours.add(message("'bob'", "{'id':'\\'bob\\'','n':1}"));
+        assertThat(rowKey(decoder(null), "'ann'", null)).isEqualTo("\"ann\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'ann'", "{'id':'ann'}", "{'user':'ann'}", "\0\0\0\0\1\6ann"})
+    void asksWhereNoMessageShowsWhatAKeyMeans(String key) {
+        neighbours.add(message("bob", ROW.replace("ann", "bob")));
+        assertThatThrownBy(() -> rowKey(decoder(null), key, null)).hasMessageContaining("--keys json");
+        assertThatThrownBy(() -> rowKey(decoder(null), key, "{'n':1}")).hasMessageContaining("--keys json");
+    }
+
+    @Test
+    void readsKeysAsItIsTold() {
+        assertThat(rowKey(decoder(KeyFormat.JSON), "'ann'", null)).isEqualTo("ann");
+        assertThat(rowKey(decoder(KeyFormat.TEXT), "'ann'", null)).isEqualTo("\"ann\"");
     }
 
     @Test
     void refusesADeleteThatWouldMissItsRow() {
-        byte[] quoted = "\"ann\"".getBytes(UTF_8);
-        assertThat(decoder.decode(quoted, ROW).key()).asString().isEqualTo("ann");
-        assertThatThrownBy(() -> decoder.decode(quoted, null)).hasMessageContaining("would miss its row");
+        neighbours.add(message("user:ann", ROW));
+        assertThatThrownBy(() -> rowKey(decoder(null), "user:ann", null))
+                .hasMessageContainingAll("would miss its row", "user:ann");
+    }
+
+    private MessageDecoder decoder(KeyFormat keys) {
+        return new MessageDecoder(
+                new RowWrites(DATASET, WriteRules.WHOLE_ROWS), null, keys, (_, action) -> neighbours.forEach(action));
+    }
+
+    private static String rowKey(MessageDecoder decoder, String key, String value) {
+        return new String(decoder.decode(message(key, value)).getFirst().key(), UTF_8);
+    }
+
+    private static ConsumerRecord<byte[], byte[]> message(String key, String value) {
+        return new ConsumerRecord<>("t", 0, 0, bytes(key), value == null ? null : bytes(value));
+    }
+
+    private static byte[] bytes(String text) {
+        return text.replace('\'', '"').getBytes(UTF_8);
     }
 }

@@ -3,7 +3,7 @@ package dev.tarn.input.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
-import dev.tarn.input.kafka.MessageDecoder.Change;
+import dev.tarn.input.write.Change;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -68,6 +70,7 @@ class TopicFeedTest {
         final boolean keepsNotes;
         final int[] keys;
         final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+        final IdentityHashMap<Change, Long> offsets = new IdentityHashMap<>();
         final Map<Byte, Long> dataset = new HashMap<>();
         /** Writes of frozen processes, and those whose outcome was unknown. They land at any later time. */
         final List<Sent> stragglers = new ArrayList<>();
@@ -88,9 +91,9 @@ class TopicFeedTest {
         void run() {
             while (true) {
                 try {
-                    TopicFeed feed = new TopicFeed(new Member(), "t", this);
+                    TopicFeed feed = new TopicFeed(new Member(), "t", "feed", false, this);
                     do {
-                        feed.step();
+                        feed.step(ENDS, nowMs());
                     } while (!feed.hasSaved(ENDS));
                     return;
                 } catch (Crash expected) {
@@ -120,8 +123,20 @@ class TopicFeedTest {
         }
 
         @Override
-        public Change decode(ConsumerRecord<byte[], byte[]> message) {
-            return new Change(message.key(), message.value());
+        public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+            Change change = Change.put(message.key(), message.value());
+            offsets.put(change, message.offset());
+            return List.of(change);
+        }
+
+        @Override
+        public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
+            throw new AssertionError("A lone put needs no id");
+        }
+
+        @Override
+        public void checkHole(TopicPartition source, long ageMs) {
+            throw new AssertionError("The topic has no holes");
         }
 
         @Override
@@ -147,7 +162,7 @@ class TopicFeedTest {
             if (keepsWindows && (nowMs < sent.fromMs || nowMs >= sent.untilMs)) {
                 return false;
             }
-            long value = Longs.fromByteArray(sent.change.value());
+            long value = offsets.get(sent.change);
             Long before = dataset.put(sent.change.key()[0], value);
             stepsBack += before != null && before > value ? 1 : 0;
             return true;

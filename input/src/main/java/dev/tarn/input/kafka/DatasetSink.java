@@ -1,0 +1,159 @@
+package dev.tarn.input.kafka;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
+import dev.tarn.client.WriteResult;
+import dev.tarn.input.write.Change;
+import dev.tarn.input.write.OptionNeeded;
+import dev.tarn.input.write.RowWrites;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.SchemaPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a {@link TopicFeed} does to a real dataset. */
+final class DatasetSink implements TopicFeed.Sink {
+    private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+
+    private final TarnClient client;
+    private final Ingest.Options options;
+    private final SchemaPlan schemas;
+    private final SourceTopic topic;
+    private final MessageDecoder decoder;
+    private final LogTime time;
+    private Dataset dataset;
+    private long messages;
+    private long skipped;
+    private boolean warnedOfHole;
+
+    DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
+        this.client = client;
+        this.options = options;
+        this.schemas = schemas;
+        this.topic = topic;
+        dataset = schemas.dataset();
+        time = new LogTime(client, dataset);
+        decoder = new MessageDecoder(
+                new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), topic::forEachNear);
+    }
+
+    Ingest.Counts counts(long writes) {
+        return new Ingest.Counts(messages, skipped, writes);
+    }
+
+    @Override
+    public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+        useNewestSchemas();
+        List<Change> changes = List.of();
+        try {
+            changes = decoder.decode(message);
+        } catch (TarnException e) {
+            String problem = "Topic %s, partition %d, offset %d: %s"
+                    .formatted(message.topic(), message.partition(), message.offset(), e.getMessage());
+            // Such a message isn't bad: an option is missing, and all like it would be lost.
+            if (e instanceof OptionNeeded) {
+                throw new TarnException(e.code(), problem, e);
+            }
+            if (!options.skipBad()) {
+                throw new TarnException(e.code(), problem + ". To pass over such messages, add --skip-bad", e);
+            }
+            skipped++;
+            LOG.warn("Skipped: {}", problem);
+        }
+        messages++;
+        return changes;
+    }
+
+    /** A row that was whole may lack a column that a push has added since. */
+    private void useNewestSchemas() {
+        Dataset now = States.requireDataset(client.admin().state(), name(), dataset.getId());
+        if (now.getSchemasCount() > dataset.getSchemasCount()) {
+            dataset = now;
+            decoder.use(new RowWrites(now, options.rules()));
+        }
+    }
+
+    @Override
+    public void write(List<Change> changes, long fromMs, long untilMs) {
+        List<Write> writes = changes.stream()
+                .map(change -> change.toWrite().within(fromMs, untilMs))
+                .toList();
+        WriteResult result = await(client.raw(name()).writeAsync(schemas.guard(writes), null));
+        TarnException failure = result.failure();
+        if (failure != null
+                && failure.code() == ErrorCode.OUTCOME_UNKNOWN
+                && !result.outcomes().contains(WriteResult.Outcome.UNKNOWN)) {
+            // Some were saved and the rest refused, so none is still on its way.
+            throw new TarnException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+        }
+        result.requireSaved();
+    }
+
+    @Override
+    public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
+        try {
+            return CountedWrites.find(client, dataset, changes, fromMs, untilMs);
+        } catch (TarnException e) {
+            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            String doubt = "An earlier run stopped in the middle of a batch, and the log can't tell how much of it was"
+                    + " saved: " + e.getMessage();
+            if (!options.confirm()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        doubt + ". To write its " + changes.size() + " changes again, and perhaps count some twice, add"
+                                + " --confirm",
+                        e);
+            }
+            LOG.warn("{}. Writing it again", doubt);
+            return change -> false;
+        }
+    }
+
+    @Override
+    public void checkHole(TopicPartition source, long ageMs) {
+        if (warnedOfHole || ageMs < topic.tombstoneLifeMs()) {
+            return;
+        }
+        String doubt =
+                ("Deletes may have been missed: messages are gone from %s, which is compacted and keeps tombstones"
+                                + " for %,d ms (delete.retention.ms), and this group was last caught up %,d ms ago")
+                        .formatted(source, topic.tombstoneLifeMs(), ageMs);
+        if (!options.confirm()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    doubt + ". Push a new batch, which drops the deleted keys, and then run once with --confirm");
+        }
+        LOG.warn(doubt);
+        warnedOfHole = true;
+    }
+
+    @Override
+    public long nowMs() {
+        return time.nowMs();
+    }
+
+    @Override
+    public void waitUntil(long timeMs, String reason) {
+        long waitMs = Math.max(0, timeMs - nowMs());
+        LOG.warn("{}. Writing the batch again in {} s", reason, Math.round(waitMs / 1000.0));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(waitMs));
+        time.forget();
+    }
+
+    private String name() {
+        return dataset.getSpec().getName();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import dev.tarn.input.kafka.Ingest.KeyFormat;
+import dev.tarn.input.write.OptionNeeded;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
+import dev.tarn.records.KeyCodec;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns how a topic's message keys name rows, from messages whose values have the key columns. A tombstone has only
+ * its key, and {@code "ann"} may be JSON for ann, or a key with quotes in it.
+ */
+final class MessageKeys {
+    private static final CharMatcher BINARY = CharMatcher.inRange('\0', '\10');
+
+    private final @Nullable KeyFormat given;
+    /** What keys that can be read in two ways have turned out to be. */
+    private @Nullable KeyFormat learned;
+
+    /** A message key that did not name its row. */
+    private @Nullable String stranger;
+
+    /** @param doubtful whether it isn't plainly meant as text */
+    private record Readings(byte @Nullable [] text, byte @Nullable [] json, boolean doubtful) {
+        byte @Nullable [] as(KeyFormat format) {
+            return format == KeyFormat.TEXT ? text : json;
+        }
+    }
+
+    MessageKeys(@Nullable KeyFormat given) {
+        this.given = given;
+    }
+
+    /** Whether other messages could tell no more. */
+    boolean hasLearned() {
+        return given != null || learned != null || stranger != null;
+    }
+
+    void learn(byte[] messageKey, byte[] rowKey, KeyCodec codec) {
+        if (stranger != null) {
+            return;
+        }
+        Readings readings = read(messageKey, codec);
+        KeyFormat format = given != null ? given : learned;
+        if (readings.doubtful && format == null) {
+            learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
+            format = learned;
+        }
+        if (!Arrays.equals(choose(readings, format), rowKey)) {
+            stranger = show(messageKey) + " for the row " + codec.toJson(rowKey);
+        }
+    }
+
+    /** The row that a message's key names. Refuses a key that may name another. */
+    byte[] rowKey(byte[] messageKey, KeyCodec codec) {
+        if (stranger != null) {
+            throw invalid(
+                    "the write would miss its row, since this topic's message keys are not the key columns: it has "
+                            + stranger);
+        }
+        Readings readings = read(messageKey, codec);
+        KeyFormat format = given != null ? given : learned;
+        if (readings.doubtful && format == null) {
+            throw new OptionNeeded(
+                    "the message's key " + show(messageKey) + " may be JSON or binary rather than the key's own"
+                            + " text, and no message near it shows which. Add --keys json or --keys text");
+        }
+        byte[] key = choose(readings, format);
+        if (key != null) {
+            return key;
+        }
+        // For the codec's own reason.
+        return format == KeyFormat.JSON ? fromJson(Json.parse(messageKey), codec) : fromText(messageKey, codec);
+    }
+
+    private static byte @Nullable [] choose(Readings readings, @Nullable KeyFormat format) {
+        if (readings.doubtful && format != null) {
+            return readings.as(format);
+        }
+        return readings.text != null ? readings.text : readings.json;
+    }
+
+    private static Readings read(byte[] messageKey, KeyCodec codec) {
+        byte[] text = orNull(() -> fromText(messageKey, codec));
+        String content = new String(messageKey, UTF_8);
+        boolean opensJson = !content.isBlank() && "\"{[".indexOf(content.strip().charAt(0)) >= 0;
+        JsonNode tree = opensJson ? orNull(() -> Json.parse(messageKey)) : null;
+        byte[] json = tree == null ? null : orNull(() -> fromJson(tree, codec));
+        boolean doubtful = text != null && (tree != null || BINARY.matchesAnyOf(content)) && !Arrays.equals(text, json);
+        return new Readings(text, json, doubtful);
+    }
+
+    private static byte[] fromText(byte[] messageKey, KeyCodec codec) {
+        if (!Utf8.isWellFormed(messageKey)) {
+            throw invalid("the message's key is not UTF-8 text");
+        }
+        return codec.fromText(new String(messageKey, UTF_8));
+    }
+
+    /** A key as in the HTTP API, or an object of the key columns; either perhaps in Kafka Connect's envelope. */
+    private static byte[] fromJson(JsonNode key, KeyCodec codec) {
+        JsonNode plain = key.size() == 2 && key.has("schema") && key.has("payload") ? key.get("payload") : key;
+        return plain.isObject() ? codec.fromJsonRow(plain) : codec.fromJson(plain);
+    }
+
+    private static <T> @Nullable T orNull(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (TarnException doesNotFit) {
+            return null;
+        }
+    }
+
+    private static String show(byte[] messageKey) {
+        return Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(new String(messageKey, UTF_8), '?'), 100, "...");
+    }
+
+    private static TarnException invalid(String cause) {
+        return new TarnException(ErrorCode.INVALID, cause);
+    }
+}

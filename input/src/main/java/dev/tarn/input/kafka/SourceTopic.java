@@ -1,0 +1,155 @@
+package dev.tarn.input.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.RangeAssignor;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A topic of the user's own Kafka cluster. */
+final class SourceTopic {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceTopic.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final int NEIGHBOURS = 500;
+    private static final long KAFKA_TOMBSTONE_LIFE_MS = Duration.ofDays(1).toMillis();
+
+    private final String topic;
+    private final Map<String, Object> settings = new HashMap<>();
+    private final Supplier<Long> tombstoneLifeMs =
+            Suppliers.memoizeWithExpiration(this::askTombstoneLifeMs, Duration.ofMinutes(1));
+
+    SourceTopic(String topic, String defaultGroup, Map<String, String> given) {
+        this.topic = topic;
+        settings.put(ConsumerConfig.GROUP_ID_CONFIG, defaultGroup);
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        // Messages that expired unread are an error, not something to pass over.
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        settings.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
+        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Limits.KEYS_PER_REQUEST);
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.putAll(given);
+        // The feed's safety rests on these.
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        settings.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
+        settings.put(ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, RangeAssignor.class.getName());
+    }
+
+    /** Differs between clusters, topics and groups, and for a topic that is made again. */
+    String feedName() {
+        String cluster = ask(admin -> admin.describeCluster().clusterId());
+        Uuid id = ask(admin -> admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .thenApply(all -> requireNonNull(all.get(topic)).topicId()));
+        String all = cluster + "/" + topic + "/" + id + "/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG);
+        return Long.toUnsignedString(KeyHash.of(all.getBytes(UTF_8)), Character.MAX_RADIX);
+    }
+
+    Consumer<byte[], byte[]> newConsumer() {
+        return newConsumer(settings);
+    }
+
+    List<TopicPartition> partitions(Consumer<byte[], byte[]> consumer) {
+        List<TopicPartition> partitions = consumer.partitionsFor(topic, PATIENCE).stream()
+                .map(info -> new TopicPartition(info.topic(), info.partition()))
+                .toList();
+        if (partitions.isEmpty()) {
+            throw new TarnException(ErrorCode.NOT_FOUND, "There is no topic named " + topic);
+        }
+        return partitions;
+    }
+
+    /** Shows the messages just before and after one, without joining the group. */
+    void forEachNear(
+            ConsumerRecord<byte[], byte[]> message,
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> action) {
+        TopicPartition source = new TopicPartition(topic, message.partition());
+        Map<String, Object> alone = new HashMap<>(settings);
+        alone.keySet().removeAll(List.of(ConsumerConfig.GROUP_ID_CONFIG, ConsumerConfig.GROUP_INSTANCE_ID_CONFIG));
+        alone.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        try (Consumer<byte[], byte[]> consumer = newConsumer(alone)) {
+            consumer.assign(List.of(source));
+            long end = Math.min(
+                    message.offset() + NEIGHBOURS,
+                    consumer.endOffsets(List.of(source)).getOrDefault(source, 0L));
+            consumer.seek(source, Math.max(0, message.offset() - NEIGHBOURS));
+            for (long position = -1; position < end; ) {
+                consumer.poll(PATIENCE).forEach(action);
+                long before = position;
+                position = consumer.position(source);
+                if (position == before) {
+                    throw new KafkaException("The messages around offset " + message.offset() + " did not arrive");
+                }
+            }
+        }
+    }
+
+    /** How long compaction surely keeps a tombstone; for ever if the topic isn't compacted. */
+    long tombstoneLifeMs() {
+        return tombstoneLifeMs.get();
+    }
+
+    private long askTombstoneLifeMs() {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try {
+            Config config = ask(admin ->
+                    admin.describeConfigs(List.of(resource)).all().thenApply(all -> requireNonNull(all.get(resource))));
+            return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+                    ? Long.parseLong(
+                            config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
+                    : Long.MAX_VALUE;
+        } catch (AuthorizationException e) {
+            LOG.warn(
+                    "Without the right to describe the configs of {}, it is taken to keep tombstones for a day", topic);
+            return KAFKA_TOMBSTONE_LIFE_MS;
+        }
+    }
+
+    private <T> T ask(Function<Admin, KafkaFuture<T>> question) {
+        // Plug-ins for security read settings that Kafka itself doesn't know.
+        Map<String, Object> forAdmin = Maps.filterKeys(
+                settings,
+                name -> AdminClientConfig.configNames().contains(name)
+                        || !ConsumerConfig.configNames().contains(name));
+        try (Admin admin = Admin.create(forAdmin)) {
+            return question.apply(admin)
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof KafkaException known ? known : e;
+        }
+    }
+
+    private static Consumer<byte[], byte[]> newConsumer(Map<String, Object> settings) {
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+}

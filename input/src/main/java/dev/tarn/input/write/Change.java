@@ -1,0 +1,49 @@
+package dev.tarn.input.write;
+
+import dev.tarn.client.Write;
+import dev.tarn.proto.FieldUpdates;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write that a row asks for, with what a batch must know to combine it with others of its key.
+ *
+ * @param write without its id
+ * @param fields of a set
+ * @param bytes about its size
+ */
+public record Change(
+        Kind kind,
+        byte[] key,
+        Write write,
+        @Nullable FieldUpdates fields,
+        long bytes,
+        @Nullable String id) {
+    public enum Kind {
+        /** A put or a delete. */
+        WHOLE,
+        SET,
+        /** An add or an append, which must not be repeated. */
+        MERGE
+    }
+
+    public static Change put(byte[] key, byte[] value) {
+        return new Change(Kind.WHOLE, key, Write.put(key, value), null, (long) key.length + value.length, null);
+    }
+
+    public static Change delete(byte[] key) {
+        return new Change(Kind.WHOLE, key, Write.delete(key), null, key.length, null);
+    }
+
+    public static Change set(byte[] key, FieldUpdates fields) {
+        return new Change(
+                Kind.SET, key, Write.set(key, fields), fields, (long) key.length + fields.getSerializedSize(), null);
+    }
+
+    public Change withId(@Nullable String other) {
+        return new Change(kind, key, write, fields, bytes, other);
+    }
+
+    public Write toWrite() {
+        return write;
+    }
+}

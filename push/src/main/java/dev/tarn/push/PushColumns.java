@@ -1,0 +1,154 @@
+package dev.tarn.push;
+
+import com.google.common.base.Ascii;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Names;
+import dev.tarn.records.Schemas;
+import dev.tarn.records.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.avro.Schema;
+
+/**
+ * Keeps a push from serving nulls in place of a column that its job has lost or misspelt.
+ *
+ * <p>A column is served if the current version's push had it. Each manifest lists the columns that its push lacked, so
+ * a column that is only streamed, or that was dropped with a confirmation, holds up no later push.
+ */
+public final class PushColumns {
+    /** Beyond this, the next push that lacks them needs a confirmation again. */
+    private static final int MAX_LISTED = 256;
+
+    private final Dataset before;
+    private final Schemas known;
+    private final Schemas planned;
+    private final Set<String> lacked = new TreeSet<>();
+
+    /** @param planned the dataset with the schemas that the push adds */
+    public PushColumns(Dataset before, Dataset planned) {
+        this.before = before;
+        this.known = DatasetCodec.of(before).schemas();
+        this.planned = DatasetCodec.of(planned).schemas();
+    }
+
+    /** Refuses an input that lacks a served column, unless that is confirmed. The map gives each input's name. */
+    public void check(Map<Schema, String> inputs, boolean confirmed) {
+        inputs.forEach((input, name) -> {
+            List<String> served = add(input);
+            if (!served.isEmpty() && !confirmed) {
+                List<String> added = added(input);
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        name + " lacks " + show(served) + ", which the dataset serves"
+                                + (added.isEmpty() ? "." : ", and has the new " + show(added) + ". Is a name misspelt?")
+                                + " To serve nulls or defaults there, add --confirm, or in Spark the option confirm");
+            }
+        });
+    }
+
+    /** Notes columns that the rows turned out to lack, and returns those that are served. */
+    public List<String> addLacked(List<String> columns) {
+        lacked.addAll(columns);
+        return columns.isEmpty() ? columns : served(columns, false);
+    }
+
+    /** Returns the paths of the served columns that the input lacks. Only its names count, not its types. */
+    private List<String> add(Schema input) {
+        if (planned.currentId() == 0) {
+            return List.of();
+        }
+        lacked.addAll(lacking(planned.newestValue(), input));
+        return known.currentId() == 0
+                ? List.of()
+                : served(lacking(known.newestValue(), input), !added(input).isEmpty());
+    }
+
+    private List<String> served(List<String> paths, boolean hasNewColumns) {
+        Optional<Manifest> current =
+                States.push(before, States.currentVersion(before).getPushId()).map(Push::getManifest);
+        // A first push serves what it likes. But a new column in place of a declared one is a misspelling.
+        if (current.isEmpty() && !before.getStreamed() && !hasNewColumns) {
+            return List.of();
+        }
+        Set<String> unserved = new HashSet<>();
+        // The first release's manifests list nothing.
+        current.filter(manifest -> manifest.getSchemaId() > 0).ifPresent(manifest -> {
+            unserved.addAll(manifest.getLackedColumnsList());
+            unserved.addAll(lacking(known.newestValue(), known.value(manifest.getSchemaId())));
+        });
+        return paths.stream().filter(path -> !isWithin(path, unserved)).toList();
+    }
+
+    Manifest describe(Manifest manifest) {
+        return manifest.toBuilder()
+                .setSchemaId(planned.currentId())
+                .addAllLackedColumns(lacked.stream().limit(MAX_LISTED).toList())
+                .build();
+    }
+
+    private List<String> added(Schema input) {
+        return lacking(input, known.newestRow());
+    }
+
+    private static boolean isWithin(String path, Set<String> columns) {
+        int dot = path.lastIndexOf('.');
+        return columns.contains(path) || (dot > 0 && isWithin(path.substring(0, dot), columns));
+    }
+
+    /** The paths of a record's fields, at any depth, that an input has under none of their names. */
+    private static List<String> lacking(Schema record, Schema input) {
+        List<String> paths = new ArrayList<>();
+        collect(record, input, "", paths);
+        return paths;
+    }
+
+    private static void collect(Schema declared, Schema given, String prefix, List<String> paths) {
+        Schema type = Types.nonNull(declared);
+        Schema input = Types.nonNull(given);
+        if (type.getType() != input.getType()) {
+            return;
+        }
+        switch (type.getType()) {
+            case ARRAY -> collect(type.getElementType(), input.getElementType(), prefix, paths);
+            case MAP -> collect(type.getValueType(), input.getValueType(), prefix, paths);
+            case RECORD -> collectFields(type, input, prefix, paths);
+            default -> {}
+        }
+    }
+
+    private static void collectFields(Schema record, Schema input, String prefix, List<String> paths) {
+        Map<String, Schema.Field> columns = new HashMap<>();
+        for (Schema.Field column : input.getFields()) {
+            Schema.Field field = Names.find(record, column.name());
+            if (field != null) {
+                columns.put(field.name(), column);
+            }
+        }
+        for (Schema.Field field : record.getFields()) {
+            // The input's own alias may be what ties it to the field.
+            Schema.Field column = columns.getOrDefault(field.name(), Names.find(input, field.name()));
+            if (column != null) {
+                collect(field.schema(), column.schema(), prefix + field.name() + ".", paths);
+            } else {
+                paths.add(prefix + field.name());
+            }
+        }
+    }
+
+    private static String show(List<String> columns) {
+        return (columns.size() == 1 ? "column '" : "columns '")
+                + Ascii.truncate(String.join("', '", columns), 300, "...") + "'";
+    }
+}

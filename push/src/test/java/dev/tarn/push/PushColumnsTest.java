@@ -1,0 +1,99 @@
+package dev.tarn.push;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.records.AvroTypes;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.junit.jupiter.api.Test;
+
+class PushColumnsTest {
+    private static final Schema LONG = Schema.create(Schema.Type.LONG);
+
+    private Dataset dataset = Dataset.newBuilder()
+            .setSpec(DatasetSpec.newBuilder().setName("d").addKeyColumns("id"))
+            .addVersions(Version.getDefaultInstance())
+            .build();
+
+    @Test
+    void refusesALostOrMisspeltColumnUntilItIsConfirmedOnce() {
+        push(row("id", "score", "n"), false);
+        push(row("ID", "N", "Score"), false);
+        assertThatThrownBy(() -> push(row("id", "n"), false))
+                .hasMessageContainingAll("night lacks column 'score'", "--confirm");
+        assertThatThrownBy(() -> push(row("id", "scores", "n"), false))
+                .hasMessageContainingAll("'score'", "new column 'scores'");
+
+        push(row("id", "n"), true);
+        push(row("id", "n"), false);
+        push(row("id", "score", "n"), false);
+        assertThatThrownBy(() -> push(row("id", "n"), false)).hasMessageContaining("'score'");
+    }
+
+    @Test
+    void looksInsideListsOfRecords() {
+        push(withItems("a", "b"), false);
+        assertThatThrownBy(() -> push(withItems("a"), false)).hasMessageContaining("'items.b'");
+    }
+
+    @Test
+    void aColumnThatNoPushHasHadIsNotMissed() {
+        register(row("id", "n", "views"));
+        assertThatThrownBy(() -> push(row("id", "m"), false)).hasMessageContainingAll("'n'", "'m'");
+        push(row("id", "n"), false);
+        register(row("id", "n", "views", "clicks"));
+        push(row("id", "n"), false);
+        assertThat(dataset.getPushes(0).getManifest().getLackedColumnsList()).containsExactly("clicks", "views");
+    }
+
+    @Test
+    void allColumnsAreServedByAStreamOrByAPushOfTheFirstRelease() {
+        register(row("id", "n", "m"));
+        dataset = dataset.toBuilder().setStreamed(true).build();
+        assertThatThrownBy(() -> push(row("id", "n"), false)).hasMessageContaining("'m'");
+        serve(Manifest.getDefaultInstance());
+        assertThatThrownBy(() -> push(row("id", "n"), false)).hasMessageContaining("'m'");
+    }
+
+    private void push(Schema input, boolean confirmed) {
+        Map<Schema, String> inputs = Map.of(input, "night");
+        Dataset planned = new SchemaPlan(dataset, inputs).dataset();
+        PushColumns columns = new PushColumns(dataset, planned);
+        columns.check(inputs, confirmed);
+        dataset = planned;
+        serve(columns.describe(Manifest.getDefaultInstance()));
+    }
+
+    private void serve(Manifest manifest) {
+        dataset = dataset.toBuilder()
+                .clearPushes()
+                .addPushes(Push.newBuilder().setId(1).setManifest(manifest))
+                .addVersions(Version.newBuilder().setPushId(1))
+                .build();
+    }
+
+    private void register(Schema schema) {
+        dataset = dataset.toBuilder().addSchemas(schema.toString()).build();
+    }
+
+    private static Schema withItems(String... fields) {
+        Schema item = record("Item", fields);
+        return AvroTypes.record("Row", List.of("id", "items"), List.of(LONG, Schema.createArray(item)));
+    }
+
+    private static Schema row(String... columns) {
+        return record("Row", columns);
+    }
+
+    private static Schema record(String name, String... fields) {
+        return AvroTypes.record(name, List.of(fields), Collections.nCopies(fields.length, AvroTypes.nullable(LONG)));
+    }
+}
