@@ -43,6 +43,7 @@ def measure(client: tarn.Client) -> None:
         report("get 1x1KB", lambda: records.get(random.choice(KEYS)))
         report("get 100x1KB", lambda: records.get_many(random.sample(KEYS, 100)))
         report("select 100x1KB", lambda: records.get_many(random.sample(KEYS, 100), fields=["tag"]))
+        report("arrays 500x128", lambda: records.get_arrays(random.sample(KEYS, 500), ["embedding"]))
         report("score 100x1KB", lambda: records.score(random.sample(KEYS, 100), "embedding", query))
     report("set 1x1KB", lambda: records.set(random.choice(KEYS), {"tag": 2}))
 
@@ -55,4 +56,4 @@ if __name__ == "__main__":
         with tarn.Client([sys.argv[1]]) as connected:
             measure(connected)
     finally:
-        subprocess.run(["tarn", "dataset", "delete", NAME], check=True)
+        subprocess.run(["tarn", "dataset", "delete", NAME, "--confirm"], check=True)

@@ -3,11 +3,14 @@
 import asyncio
 import inspect
 import json
-from datetime import datetime, timezone
+import time
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 
 import httpx
+import numpy as np
+import pandas as pd
 import pytest
 
 import tarn
@@ -54,7 +57,7 @@ def test_values_that_json_lacks_are_sent_exactly() -> None:
     gateway = Gateway(ok())
     at = datetime(2024, 1, 2, 3, 4, 5, 6, timezone.utc)
     gateway.client().records("d").put(1, {"price": Decimal("0.10"), "at": at, "blob": b"\xff"})
-    value = {"price": "0.10", "at": "2024-01-02T03:04:05.000006+00:00", "blob": "/w=="}
+    value = {"price": "0.10", "at": "2024-01-02T03:04:05.000006+00:00", "blob": {"$bytes": "/w=="}}
     assert gateway.bodies == [{"writes": [{"key": 1, "value": value}]}]
 
 
@@ -133,3 +136,61 @@ def test_sync_and_async_take_the_same_arguments() -> None:
         return {name: inspect.signature(method).parameters for name, method in found if name[0] != "_"}
 
     assert methods(tarn.Dataset) == methods(tarn.AsyncDataset)
+
+
+def test_a_busy_gateway_is_asked_first_again_at_once() -> None:
+    gateway = Gateway(error(429, "OVERLOADED"), ok(values=[None]), ok(values=[None]))
+    dataset = gateway.client().records("d")
+    dataset.get(1)
+    dataset.get(1)
+    assert gateway.hosts == ["east", "west", "east"]
+
+
+def test_a_gateway_that_failed_rests_and_is_then_preferred_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    gateway = Gateway(httpx.ConnectError(""), *(ok(values=[None]) for _ in range(4)))
+    dataset = gateway.client().records("d")
+    for now in (100.0, 101.0, 103.0, 103.0):
+        monkeypatch.setattr(time, "monotonic", lambda now=now: now)
+        dataset.get(1)
+    assert gateway.hosts == ["east", "west", "west", "east", "east"]
+
+
+@pytest.mark.parametrize(
+    ("value", "sent"),
+    [
+        (pd.NaT, None),
+        (pd.NA, None),
+        (np.datetime64("NaT", "ns"), None),
+        (np.timedelta64("NaT", "ns"), None),
+        (np.datetime64("2026-05-06T07:00:00.000000001"), "2026-05-06T07:00:00.000000001"),
+        (np.array(["2026-05-06T07:00", "NaT"], "datetime64[ns]"), ["2026-05-06T07:00:00.000000000", None]),
+        (pd.Series([pd.Timestamp("2026-05-06", tz="UTC"), pd.NaT]), ["2026-05-06T00:00:00+00:00", None]),
+        (pd.Series([1, None], dtype="Int64"), [1, None]),
+        (timedelta(seconds=-1.5), "PT-1.500000000S"),
+        (pd.Timedelta(-1, "ns"), "PT-0.000000001S"),
+        (np.timedelta64(90, "ns"), "PT0.000000090S"),
+        (np.array([b"u1"]), [{"$bytes": "dTE="}]),
+        ({b"k": np.float32(0.5), np.int64(7): np.bool_(True)}, {"k": 0.5, "7": True}),
+    ],
+)
+def test_values_from_numpy_and_pandas_keep_their_meaning(value: object, sent: object) -> None:
+    gateway = Gateway(ok())
+    gateway.client().records("d").set(1, {"v": value})
+    assert gateway.bodies[0]["writes"][0]["set"] == {"v": sent}
+
+
+@pytest.mark.parametrize("value", [{None: 1}, {True: 1}, {1.5: 1}, np.timedelta64(1, "M"), object()])
+def test_a_value_without_an_exact_form_is_refused(value: object) -> None:
+    with pytest.raises(TypeError):
+        Gateway().client().records("d").set(1, {"v": value})
+
+
+def test_text_is_not_taken_for_the_base64_of_an_opaque_value() -> None:
+    with pytest.raises(TypeError):
+        Gateway().client().raw("d").put("k", "abcd")  # type: ignore[arg-type]
+
+
+def test_results_have_their_types() -> None:
+    dataset = Gateway(ok(values=["AA=="])).client().raw("d")
+    value: bytes | None = dataset.get("k").value
+    assert value == b"\x00"

@@ -18,13 +18,15 @@ spec:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: ROLE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['role']"}}}
             - {name: TARN_CLUSTER, value: /etc/tarn/cluster.toml}
+            - {name: TARN_NODE_KEY, value: /etc/tarn-keys/$(NODE).pem}
           startupProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /live, port: 7403, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /ready, port: 7403, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 2}
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: cluster, mountPath: /etc/tarn, readOnly: true}
-            - {name: keys, mountPath: /etc/tarn/security/nodes, readOnly: true}
+            # A mount inside security/ would take the place of that folder's link, and hide its files.
+            - {name: keys, mountPath: /etc/tarn-keys, readOnly: true}
       volumes:
         - name: cluster
           projected:

@@ -1,4 +1,4 @@
-resources: [nodes.yaml]
+resources: [nodes.yaml, zone-a, zone-b, zone-c]
 patches:
   - path: every-node.yaml
     target: {kind: StatefulSet}

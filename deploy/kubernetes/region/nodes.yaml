@@ -1,4 +1,4 @@
-# One region. The replica counts must match the cluster file. A server's memory is mostly page cache.
+# One region. The replica counts must match the cluster file.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: log}
@@ -37,32 +37,14 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: controller}}}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: tarn, role: controller}}
       containers:
         - name: tarn
           resources: {requests: {cpu: 1, memory: 2Gi}, limits: {memory: 2Gi}}
----
-apiVersion: apps/v1
-kind: StatefulSet
-metadata: {name: server}
-spec:
-  replicas: 4
-  selector:
-    matchLabels: {app: tarn, role: server}
-  template:
-    metadata:
-      labels: {app: tarn, role: server}
-    spec:
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: server}}}
-      containers:
-        - name: tarn
-          resources: {requests: {cpu: 2, memory: 16Gi}, limits: {memory: 16Gi}}
-          volumeMounts: [{name: data, mountPath: /data}]
-  volumeClaimTemplates:
-    - metadata: {name: data}
-      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -79,9 +61,18 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: gateway}}}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: tarn, role: gateway}}
+      # Time for the pause below, and for the requests under way.
+      terminationGracePeriodSeconds: 45
       containers:
         - name: tarn
           resources: {requests: {cpu: 2, memory: 4Gi}, limits: {memory: 4Gi}}
+          # The Service may send new connections for a moment after the pod is told to stop.
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -90,6 +81,22 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: tarn, role: server}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: controller}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tarn, role: controller}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: gateway}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tarn, role: gateway}
 ---
 apiVersion: v1
 kind: Service

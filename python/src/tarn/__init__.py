@@ -1,12 +1,13 @@
 """A client for Tarn's HTTP gateways."""
 
-from ._async import AsyncClient, AsyncDataset, AsyncSession
+from ._clients import AsyncClient, Client
 from ._credentials import Credentials
+from ._datasets import AsyncDataset, AsyncSession, Dataset, Session
 from ._errors import OutcomeUnknownError, TarnError
-from ._sync import Client, Dataset, Session
-from ._types import Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, Value, Write
+from ._types import Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, Value, Write
 
 __all__ = [
+    "Arrays",
     "AsyncClient",
     "AsyncDataset",
     "AsyncSession",

@@ -1,78 +1,158 @@
-"""The HTTP API without any I/O, shared by the sync and async clients."""
+"""The HTTP API without any I/O: each call is a request to send, and a way to read its answer."""
 
 import base64
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import date, time
-from decimal import Decimal
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
-from uuid import UUID
 
 from ._errors import TarnError
-from ._types import Batch, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
+from ._types import Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
+from ._values import to_base64, to_json
 
 T = TypeVar("T")
 Document = dict[str, Any]
 
-NEW_SESSION = ""
+JSON = "application/json"
+ARROW = "application/vnd.apache.arrow.stream"
 
 
 @dataclass(frozen=True)
 class Call(Generic[T]):
-    path: str
+    """One request on one dataset. An Arrow answer comes to `parse` as a document with a `table`."""
+
+    dataset: str
+    action: str
     body: Document
     parse: Callable[[Document], T]
-    writes: bool = False
+    accept: str = JSON
 
-    def content(self, session: str | None) -> bytes:
-        body = {name: value for name, value in {**self.body, "session": session}.items() if value is not None}
-        return json.dumps(body, default=_to_json, separators=(",", ":")).encode()
+    def then(self, change: Callable[[T], Any]) -> "Call[Any]":
+        return Call(self.dataset, self.action, self.body, lambda reply: change(self.parse(reply)), self.accept)
+
+
+@dataclass(frozen=True)
+class Request:
+    """One call, or several gets that travel together, each with its session's token or None."""
+
+    calls: Sequence[Call[Any]]
+    tokens: Sequence[str | None]
+
+    @property
+    def writes(self) -> bool:
+        return self.calls[0].action == "write"
+
+    def path(self) -> str:
+        first = self.calls[0]
+        return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}/{first.action}"
+
+    def headers(self) -> dict[str, str]:
+        return {"content-type": JSON, "accept": self.calls[0].accept}
+
+    def content(self) -> bytes:
+        bodies = [
+            _without_none(**call.body, session=token) for call, token in zip(self.calls, self.tokens, strict=True)
+        ]
+        gets = [{"dataset": call.dataset, **body} for call, body in zip(self.calls, bodies, strict=True)]
+        return json.dumps({"gets": gets} if len(gets) > 1 else bodies[0], separators=(",", ":")).encode()
+
+    def replies(self, content: bytes) -> list[Document]:
+        """One for each call. Raises ValueError, KeyError or TypeError if it isn't a gateway's answer."""
+        if self.calls[0].accept == ARROW:
+            from ._arrays import read_tables
+
+            replies = [_describe(table) for table in read_tables(content)]
+        else:
+            document = json.loads(content)
+            replies = document["results"] if len(self.calls) > 1 else [document]
+        if len(replies) != len(self.calls) or not all("session" in reply or "cut" in reply for reply in replies):
+            raise ValueError("Not a gateway's answer")
+        return replies
 
 
 @dataclass(frozen=True)
 class Calls(Generic[V]):
-    """The calls on one dataset."""
+    """The calls on one dataset. `Dataset` and `AsyncDataset` take their methods from these."""
 
     name: str
-    encode_key: Callable[[Key], object]
+    encode_key: Callable[[Any], Any]
+    encode_value: Callable[[Any], Any]
     decode_value: Callable[[Any], V]
 
-    def get(self, key: Key, fields: Sequence[str] | None) -> Call[Value[V]]:
-        many = self.get_many([key], fields)
+    def get(self, key: Key, *, fields: Sequence[str] | None = None) -> Call[Value[V]]:
+        return self.get_many([key], fields=fields).then(lambda many: Value(many.values[0], many.version, many.lag_ms))
 
-        def parse(reply: Document) -> Value[V]:
-            batch = many.parse(reply)
-            return Value(batch.values[0], batch.version, batch.lag_ms)
+    def get_many(self, keys: Iterable[Key], *, fields: Sequence[str] | None = None) -> Call[Batch[V]]:
+        body = self._read(keys, fields=to_json(fields))
+        return Call(self.name, "get", body, lambda reply: _batch(reply, "values", self.decode_value))
 
-        return Call(many.path, many.body, parse)
+    def get_arrays(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Arrays]:
+        """A NumPy array for each field, with a row for each key. It needs pyarrow and NumPy."""
+        from ._arrays import arrays, found
 
-    def get_many(self, keys: Iterable[Key], fields: Sequence[str] | None) -> Call[Batch[V]]:
-        body = {"keys": [self.encode_key(key) for key in _listed(keys)], "fields": fields}
-        return Call(self._path("get"), body, lambda reply: _batch(reply, "values", self.decode_value))
+        def parse(reply: Document) -> Arrays:
+            present = found(reply["table"])
+            return Arrays(arrays(reply["table"], present), present, reply["version"], reply["lag_ms"])
 
-    def score(self, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric) -> Call[Batch[float]]:
-        encoded = [self.encode_key(key) for key in _listed(keys)]
-        body = {"keys": encoded, "field": field, "query": list(query), "metric": metric}
-        return Call(self._path("score"), body, lambda reply: _batch(reply, "scores", float))
+        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), parse, ARROW)
 
-    def top(self, k: int, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric) -> Call[Ranking]:
+    def get_table(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Any]:
+        """A pyarrow Table with a row for each key. Its schema's metadata has the version and the lag."""
+        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), lambda reply: reply["table"], ARROW)
+
+    def score(
+        self, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric = "dot"
+    ) -> Call[Batch[float]]:
+        """Has the servers score each key's vector field against the query."""
+        body = self._read(keys, field=field, query=to_json(list(query)), metric=metric)
+        return Call(self.name, "score", body, lambda reply: _batch(reply, "scores", float))
+
+    def top(
+        self, k: int, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric = "dot"
+    ) -> Call[Ranking]:
+        """The k keys with the highest scores."""
         candidates = _listed(keys)
-        score = self.score(candidates, field, query, metric)
 
         def parse(reply: Document) -> Ranking:
             top = [Ranked(candidates[item["index"]], float(item["score"])) for item in reply["top"]]
             return Ranking(top, reply["version"], reply["lag_ms"])
 
-        return Call(score.path, {**score.body, "top_k": k}, parse)
+        body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k)}
+        return Call(self.name, "score", body, parse)
+
+    def put(self, key: Key, value: Mapping[str, Any] | bytes) -> Call[None]:
+        return self.write([Put(key, value)])
+
+    def set(self, key: Key, fields: Mapping[str, Any]) -> Call[None]:
+        """Replaces these fields, and keeps the others."""
+        return self.write([Set(key, fields)])
+
+    def delete(self, key: Key) -> Call[None]:
+        return self.write([Delete(key)])
 
     def write(self, writes: Iterable[Write]) -> Call[None]:
-        body = {"writes": [{"key": self.encode_key(write.key), **_change(write)} for write in writes]}
-        return Call(self._path("write"), body, lambda reply: None, writes=True)
+        """One bad write refuses them all. They are not saved atomically."""
+        body = {"writes": [{"key": self.encode_key(write.key), **self._change(write)} for write in writes]}
+        return Call(self.name, "write", body, lambda reply: None)
 
-    def _path(self, call: str) -> str:
-        return f"/v1/datasets/{quote(self.name, safe='')}/{call}"
+    def cut(self) -> Call[str]:
+        """Where the stream ends now. Take it before a job reads its inputs, and give it to the push as its as-of."""
+        return Call(self.name, "cut", {}, lambda reply: str(reply["cut"]))
+
+    def _read(self, keys: Iterable[Key], **members: Any) -> Document:
+        listed = _listed(keys)
+        plain = {int, str}.issuperset(map(type, listed))
+        return {"keys": listed if plain else [self.encode_key(key) for key in listed], **members}
+
+    def _change(self, write: Write) -> Document:
+        if isinstance(write, Put):
+            return {"value": self.encode_value(write.value)}
+        if isinstance(write, Set):
+            return {"set": to_json(write.fields)}
+        if isinstance(write, Delete):
+            return {"delete": True}
+        raise TypeError(f"A {type(write).__name__} is not a write")
 
 
 def record_calls(name: str) -> Calls[Record]:
@@ -81,43 +161,37 @@ def record_calls(name: str) -> Calls[Record]:
             raise TarnError("INVALID", f"Dataset {name} holds opaque bytes: use raw()")
         return value
 
-    return Calls(name, lambda key: key, decode)
+    return Calls(name, to_json, to_json, decode)
 
 
 def raw_calls(name: str) -> Calls[bytes]:
+    def encode_key(key: Any) -> Any:
+        return {"base64": to_base64(key)} if isinstance(key, bytes | bytearray | memoryview) else to_json(key)
+
     def decode(value: Any) -> bytes:
         if not isinstance(value, str):
             raise TarnError("INVALID", f"Dataset {name} holds records: use records()")
         return base64.b64decode(value)
 
-    return Calls(name, lambda key: {"base64": key} if isinstance(key, bytes) else key, decode)
+    return Calls(name, encode_key, to_base64, decode)
 
 
-def _listed(keys: Iterable[Key]) -> list[Key]:
+def _listed(keys: Any) -> list[Any]:
     if isinstance(keys, str | bytes):
         raise TypeError("keys must be a collection of keys, not one key")
-    return list(keys)
+    is_integers = getattr(getattr(keys, "dtype", None), "kind", "O") in "iu"
+    return list(keys.tolist() if is_integers else keys)
 
 
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
     return Batch([None if item is None else decode(item) for item in reply[member]], reply["version"], reply["lag_ms"])
 
 
-def _change(write: Write) -> Document:
-    if isinstance(write, Put):
-        return {"value": write.value}
-    return {"set": write.fields} if isinstance(write, Set) else {"delete": True}
+def _describe(table: Any) -> Document:
+    about = table.schema.metadata
+    session = about[b"session"].decode()
+    return {"table": table, "version": int(about[b"version"]), "lag_ms": int(about[b"lag_ms"]), "session": session}
 
 
-def _to_json(value: Any) -> object:
-    if isinstance(value, bytes | bytearray | memoryview):
-        return base64.b64encode(value).decode()
-    if isinstance(value, date | time):
-        return value.isoformat()
-    if isinstance(value, Decimal | UUID):
-        return str(value)
-    if isinstance(value, Mapping):
-        return dict(value)
-    if hasattr(value, "tolist"):  # NumPy's arrays and scalars
-        return value.tolist()
-    raise TypeError(f"A {type(value).__name__} can't be sent to Tarn")
+def _without_none(**members: Any) -> Document:
+    return {name: value for name, value in members.items() if value is not None}

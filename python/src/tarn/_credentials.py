@@ -35,4 +35,5 @@ class Credentials:
 def http_options(credentials: Credentials | None, http: object) -> dict[str, Any]:
     if credentials and http:
         raise ValueError("Give credentials or http, not both. Build http with **credentials.httpx_options()")
-    return credentials.httpx_options() if credentials else {}
+    login = credentials.httpx_options() if credentials else {}
+    return {"timeout": httpx.Timeout(40.0, connect=2.0), "trust_env": False, **login}

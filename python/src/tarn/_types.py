@@ -32,6 +32,16 @@ class Batch(Generic[V]):
 
 
 @dataclass(frozen=True)
+class Arrays:
+    """NumPy arrays by field, each with a row for each key, and `found`, which says whether that key is present."""
+
+    arrays: dict[str, Any]
+    found: Any
+    version: int
+    lag_ms: int
+
+
+@dataclass(frozen=True)
 class Ranked:
     key: Key
     score: float

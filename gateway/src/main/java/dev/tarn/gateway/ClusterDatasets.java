@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.Cut;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
@@ -50,6 +51,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return overviews.json(viewer);
+    }
+
+    @Override
+    public CompletableFuture<String> cut(String dataset) {
+        return Cut.take(client, dataset).thenApply(Cut::text);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tarn.gateway;
 
+import static dev.tarn.gateway.MemoryBudget.OWN_BYTES;
+
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.netty.buffer.ByteBuf;
@@ -9,13 +11,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,36 +29,54 @@ import org.slf4j.LoggerFactory;
  */
 abstract class Connection<R> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    /** Each connection may hold this much outside the shared budget, so that large requests never starve small ones. */
-    static final int OWN_BYTES = 32 << 10;
-
     private static final int MAX_WAITING = 1000;
+    /** How long a connection that the gateway has ended stays open for the client to take the last reply. */
+    private static final long LINGER_MS = 1000;
+
+    /** What the listeners tell each connection as the gateway stops. */
+    enum Stopping {
+        /** Clients that can be told to reconnect are, with their next reply. */
+        SOON,
+        /** No new request is begun. */
+        NOW
+    }
+
+    private enum Turn {
+        READING,
+        ANSWERING,
+        SENDING
+    }
 
     final SocketChannel channel;
     final Resources resources;
+    final ReplyRoom room;
 
+    private final MemoryBudget.Account requestMemory;
+    private final MemoryBudget.Account replyMemory;
+    private final Input input = new Input();
     private final Deque<R> waiting = new ArrayDeque<>();
-    private volatile boolean answering;
-    private boolean sending;
+    /** Of the waiting requests, and before them of those that are being answered. */
+    private final Deque<Long> sizes = new ArrayDeque<>();
+
+    private volatile Turn turn = Turn.READING;
+    /** When the connection began to wait for what it now expects of the client. */
+    private volatile long waitingSinceNanos = System.nanoTime();
     /** No more requests are taken, and the connection ends once those before are answered. */
     private boolean ending;
 
     private boolean inputEnded;
+    private @Nullable Stopping stopping;
     private @Nullable TarnException refusal;
-
-    /** Values on their way into the next reply. The client's threads add to it. */
-    private final AtomicLong fetchedBytes = new AtomicLong();
-
     private long partialBytes;
     private long waitingBytes;
-    private long replyBytes;
-    private long chargedBytes;
-    /** When the connection began to wait for what it now expects of the client. */
-    private volatile long waitingSinceNanos = System.nanoTime();
 
     Connection(SocketChannel channel, Resources resources) {
         this.channel = channel;
         this.resources = resources;
+        requestMemory = resources.requests.open(
+                this::awaitingClientNanos, () -> channel.eventLoop().execute(this::giveUpInput));
+        replyMemory = resources.replies.open(this::awaitingClientNanos, channel::close);
+        room = new ReplyRoom(replyMemory, channel.eventLoop(), resources.largeReplies);
     }
 
     /** Takes one or more requests from the queue, and answers them. A bad request gets an answer too. */
@@ -66,6 +85,14 @@ abstract class Connection<R> {
     /** The last message of a connection whose input is refused. */
     abstract ByteBuf farewell(TarnException cause);
 
+    /** Whether it has taken a part of something, such as a request's head, and must see the rest to answer. */
+    abstract boolean isMidway();
+
+    /** The requests that it has answered but still keeps. */
+    long keptBytes() {
+        return 0;
+    }
+
     /** Whether the connection has yet to log in, and so may take none of the shared buffers. */
     boolean isStranger() {
         return false;
@@ -73,25 +100,30 @@ abstract class Connection<R> {
 
     /** Call this before the protocol's decoder is added. */
     final void open() {
-        channel.pipeline().addLast(new Input());
+        channel.pipeline().addLast(input);
         long periodMs = resources.limits.stall().toMillis() / 4;
         Future<?> watch =
                 channel.eventLoop().scheduleAtFixedRate(this::closeIfSilent, periodMs, periodMs, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> {
             watch.cancel(false);
             waiting.clear();
-            charge();
+            requestMemory.close();
+            replyMemory.close();
         });
-        if (!resources.connections.admit(channel, () -> answering ? System.nanoTime() : waitingSinceNanos)) {
-            refuse(overloaded("has its limit of " + resources.limits.connections() + " connections"));
+        if (!resources.connections.admit(channel, () -> System.nanoTime() - awaitingClientNanos())) {
+            refuse(new TarnException(
+                    ErrorCode.OVERLOADED,
+                    "The gateway has its limit of " + resources.limits.connections()
+                            + " connections; try again later"));
             channel.eventLoop().execute(this::advance);
-            channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.SECONDS);
+            closeSoon();
         }
     }
 
     final void receive(R request) {
         if (!ending) {
             waiting.add(request);
+            sizes.add(partialBytes);
             waitingBytes += partialBytes;
             partialBytes = 0;
             if (waiting.size() == MAX_WAITING) {
@@ -115,59 +147,68 @@ abstract class Connection<R> {
         waiting.clear();
     }
 
-    /** Counts what this connection reads against the shared budget. */
-    final Datasets metered(Datasets datasets) {
-        return new MeteredDatasets(datasets, this::holdFetched);
-    }
-
-    /** Refuses a large reply while other connections hold the budget. */
-    final void checkRoom(int bytes) {
-        long heldByOthers = resources.bufferedBytes.get() - chargedBytes - fetchedBytes.get();
-        if (bytes > OWN_BYTES && heldByOthers > resources.limits.bufferBytes()) {
-            throw overloaded("has no room for a large reply");
-        }
-    }
-
-    private void holdFetched(long bytes) {
-        if (bytes > OWN_BYTES) {
-            if (!resources.tryHold(bytes)) {
-                throw overloaded("has no room for a large reply");
-            }
-            fetchedBytes.addAndGet(bytes);
-        }
+    /** Whether the gateway is stopping, and the client has sent nothing beyond what is being answered. */
+    final boolean canStopAfterReply() {
+        return stopping != null && waiting.isEmpty() && partialBytes == 0 && !isMidway();
     }
 
     private void advance() {
-        if (answering || sending) {
-            channel.config().setAutoRead(waiting.isEmpty());
+        if (stopping == Stopping.NOW && partialBytes == 0 && !isMidway()) {
+            ending = true;
+        }
+        boolean hasRoom = requestMemory.tryHold(inputBytes());
+        if (turn != Turn.READING) {
+            channel.config().setAutoRead(hasRoom && waiting.isEmpty());
         } else if (!waiting.isEmpty()) {
-            answering = true;
+            turn = Turn.ANSWERING;
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
+        } else if (ending) {
+            end();
         } else {
-            waitingBytes = 0;
-            charge();
-            channel.config().setAutoRead(!inputEnded);
-            if (ending) {
-                end();
+            channel.config().setAutoRead(hasRoom);
+            if (!hasRoom) {
+                requestMemory
+                        .awaitHold(inputBytes())
+                        .handleAsync((granted, failure) -> failure == null, channel.eventLoop())
+                        .thenAccept(this::afterWaitForRoom);
             }
         }
     }
 
+    private void afterWaitForRoom(boolean granted) {
+        if (granted) {
+            advance();
+        } else {
+            giveUpInput();
+        }
+    }
+
+    private void giveUpInput() {
+        if (turn == Turn.SENDING || !channel.isOpen()) {
+            channel.close();
+            return;
+        }
+        refuse(MemoryBudget.noRoom());
+        dropDecoders();
+        advance();
+    }
+
     private void send(ByteBuf reply, @Nullable Throwable failure) {
-        answering = false;
-        resources.bufferedBytes.addAndGet(-fetchedBytes.getAndSet(0));
         if (failure != null) {
             fail(failure);
             return;
         }
-        sending = true;
         waitingSinceNanos = System.nanoTime();
-        replyBytes = reply.readableBytes();
-        charge();
+        turn = Turn.SENDING;
+        while (sizes.size() > waiting.size()) {
+            waitingBytes -= sizes.remove();
+        }
+        requestMemory.tryHold(inputBytes());
+        replyMemory.hold(reply.readableBytes());
         channel.writeAndFlush(reply).addListener(sent -> {
-            sending = false;
-            replyBytes = 0;
             waitingSinceNanos = System.nanoTime();
+            turn = Turn.READING;
+            replyMemory.hold(0);
             if (sent.isSuccess()) {
                 advance();
             } else {
@@ -178,6 +219,7 @@ abstract class Connection<R> {
 
     /** Input is drained until the client closes, because closing on unread bytes would reset it and lose the reply. */
     private void end() {
+        channel.config().setAutoRead(!inputEnded);
         ByteBuf last = refusal == null ? Unpooled.EMPTY_BUFFER : farewell(refusal);
         refusal = null;
         channel.writeAndFlush(last).addListener(sent -> {
@@ -189,21 +231,35 @@ abstract class Connection<R> {
             } else {
                 channel.shutdownOutput();
             }
+            if (stopping != null) {
+                closeSoon();
+            }
         });
     }
 
-    private void charge() {
-        long due = channel.isOpen() ? Math.max(0, partialBytes + waitingBytes + replyBytes - OWN_BYTES) : 0;
-        if (due != chargedBytes) {
-            resources.bufferedBytes.addAndGet(due - chargedBytes);
-            chargedBytes = due;
+    private void closeSoon() {
+        channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Frees the part of a request that they hold. */
+    private void dropDecoders() {
+        while (!input.equals(channel.pipeline().last())) {
+            channel.pipeline().removeLast();
         }
+        partialBytes = 0;
+    }
+
+    private long inputBytes() {
+        return partialBytes + waitingBytes + keptBytes();
+    }
+
+    private long awaitingClientNanos() {
+        return turn == Turn.ANSWERING ? 0 : System.nanoTime() - waitingSinceNanos;
     }
 
     private void closeIfSilent() {
-        boolean midway = sending || ending || partialBytes > 0;
-        long allowedNanos = (midway ? resources.limits.stall() : resources.limits.idle()).toNanos();
-        if (!answering && System.nanoTime() - waitingSinceNanos > allowedNanos) {
+        boolean midway = turn == Turn.SENDING || ending || partialBytes > 0;
+        if (awaitingClientNanos() > (midway ? resources.limits.stall() : resources.limits.idle()).toNanos()) {
             channel.close();
         }
     }
@@ -215,10 +271,6 @@ abstract class Connection<R> {
         channel.close();
     }
 
-    private static TarnException overloaded(String why) {
-        return new TarnException(ErrorCode.OVERLOADED, "The gateway " + why + "; try again later");
-    }
-
     /** Sees bytes before the decoder does. */
     private final class Input extends ChannelInboundHandlerAdapter {
         @Override
@@ -228,30 +280,19 @@ abstract class Connection<R> {
                 bytes.release();
                 return;
             }
-            if (partialBytes == 0 && !sending) {
+            if (partialBytes == 0 && turn != Turn.SENDING) {
                 waitingSinceNanos = System.nanoTime();
             }
             partialBytes += bytes.readableBytes();
             context.fireChannelRead(bytes);
-            charge();
-            if (partialBytes > OWN_BYTES && resources.buffersFull()) {
-                refuse(overloaded("has no room for a large request"));
-            }
             if (partialBytes > OWN_BYTES && waiting.isEmpty() && isStranger()) {
                 refuse(new TarnException(ErrorCode.UNAUTHENTICATED, "Log in before sending a large request"));
             }
             if (ending) {
-                dropDecoders(context);
+                dropDecoders();
+            } else if (!requestMemory.tryHold(inputBytes())) {
+                channel.config().setAutoRead(false);
             }
-        }
-
-        /** Frees the part of a request that they hold. */
-        private void dropDecoders(ChannelHandlerContext context) {
-            while (!equals(context.pipeline().last())) {
-                context.pipeline().removeLast();
-            }
-            partialBytes = 0;
-            charge();
         }
 
         @Override
@@ -265,6 +306,9 @@ abstract class Connection<R> {
             if (event instanceof ChannelInputShutdownEvent) {
                 inputEnded = true;
                 ending = true;
+                advance();
+            } else if (event instanceof Stopping stage) {
+                stopping = stage;
                 advance();
             }
         }

@@ -20,6 +20,9 @@ interface Datasets {
     /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
     CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
 
+    /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
+    CompletableFuture<String> cut(String dataset);
+
     /** The id of the dataset that is known to have this name now, or 0. */
     long id(String dataset);
 

@@ -23,7 +23,9 @@ public final class GatewayNode implements RunningNode {
         GatewayNode gateway = new GatewayNode(TarnClient.start(cluster, node.region()), Tls.of(cluster), metrics);
         try {
             gateway.listeners.listenHttp(new InetSocketAddress(node.listen(), node.port()), node.host());
-            gateway.listeners.listenRedis(new InetSocketAddress(node.listen(), node.redisPort()));
+            gateway.listeners.listenRedis(
+                    new InetSocketAddress(node.listen(), node.redisPort()),
+                    node.aliases().isEmpty() ? node.host() : node.aliases().getFirst());
             return gateway;
         } catch (RuntimeException e) {
             gateway.close();
@@ -38,6 +40,7 @@ public final class GatewayNode implements RunningNode {
 
     @Override
     public void close() {
+        listeners.drain();
         listeners.close();
         client.close();
     }

@@ -1,9 +1,11 @@
 package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.ImmutableMap;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
+import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -11,6 +13,7 @@ import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.records.ValueReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,6 +66,20 @@ public final class GetDocument implements Json.Content {
         }
         json.writeEndArray();
         json.writeEndObject();
+    }
+
+    void writeArrow(OutputStream out, long maxBytes) throws IOException {
+        DatasetCodec codec = DatasetCodec.of(result.dataset());
+        ArrowStream stream = codec.isBytes()
+                ? ArrowStream.ofBytes(result.values(), maxBytes)
+                : ArrowStream.ofRecords(
+                        result.values(), codec.schemas().currentId() == 0 ? null : reader(result, fields), maxBytes);
+        stream.writeTo(
+                out,
+                ImmutableMap.of(
+                        "version", Long.toString(result.version()),
+                        "lag_ms", Long.toString(result.lagMs()),
+                        "session", session.token()));
     }
 
     static ValueReader reader(ReadResult<byte[]> result, @Nullable List<String> fields) {

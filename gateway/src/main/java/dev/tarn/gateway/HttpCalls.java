@@ -2,38 +2,45 @@ package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.primitives.Booleans;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
-import dev.tarn.client.Write;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The calls under /v1/datasets/NAME, from the body of a request to the body of its answer. */
-final class HttpCalls {
-    private final Datasets datasets;
-    private final String dataset;
-
-    HttpCalls(Datasets datasets, String dataset) {
-        this.datasets = datasets;
-        this.dataset = dataset;
+/** The calls of the HTTP API, from the body of a request to the content of its answer. */
+record HttpCalls(Datasets datasets) {
+    CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
+        return prepareGet(dataset, new JsonObject(json, "keys", "fields", "session"))
+                .get();
     }
 
-    CompletableFuture<GetDocument> get(JsonNode json) {
-        JsonObject body = new JsonObject(json, "keys", "fields", "session");
-        List<JsonNode> keys = body.array("keys");
-        List<String> fields = body.has("fields") ? body.texts("fields") : null;
-        return GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, session(body));
+    /** Reads several datasets side by side. One failure fails them all. */
+    CompletableFuture<List<GetDocument>> getSeveral(JsonNode json) {
+        List<JsonNode> items = new JsonObject(json, "gets").array("gets");
+        Inputs.checkDatasets(items.size());
+        Limits.check(
+                "The number of keys in all gets",
+                items.stream().mapToLong(item -> item.path("keys").size()).sum(),
+                Inputs.KEYS_IN_ALL_GETS);
+        List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
+            JsonObject body = new JsonObject(item, "dataset", "keys", "fields", "session");
+            return prepareGet(body.text("dataset"), body);
+        });
+        List<CompletableFuture<GetDocument>> sent =
+                gets.stream().map(Supplier::get).toList();
+        return CompletableFuture.allOf(sent.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> sent.stream().map(CompletableFuture::join).toList());
     }
 
-    CompletableFuture<Json.Content> score(JsonNode json) {
+    CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
         JsonObject body = new JsonObject(json, "keys", "field", "query", "metric", "top_k", "session");
         List<JsonNode> keys = body.array("keys");
         View view =
@@ -52,18 +59,35 @@ final class HttpCalls {
                 });
     }
 
-    CompletableFuture<Json.Content> write(JsonNode json) {
+    CompletableFuture<Json.Content> write(String dataset, JsonNode json) {
         JsonObject body = new JsonObject(json, "writes", "session");
         List<JsonNode> writes = body.array("writes");
         int count = writes.size();
         Session session = session(body);
-        return datasets.write(dataset, codec -> each("writes", writes, write -> toWrite(write, codec)), session)
+        return datasets.write(
+                        dataset, codec -> each("writes", writes, write -> JsonWrites.parse(write, codec)), session)
                 .thenApply(saved -> out -> {
                     out.writeStartObject();
                     out.writeNumberField("saved", count);
                     out.writeStringField("session", session.token());
                     out.writeEndObject();
                 });
+    }
+
+    CompletableFuture<Json.Content> cut(String dataset, JsonNode json) {
+        var _ = new JsonObject(json);
+        return datasets.cut(dataset).thenApply(cut -> out -> {
+            out.writeStartObject();
+            out.writeStringField("cut", cut);
+            out.writeEndObject();
+        });
+    }
+
+    private Supplier<CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
+        List<JsonNode> keys = body.array("keys");
+        List<String> fields = body.has("fields") ? body.texts("fields") : null;
+        Session session = session(body);
+        return () -> GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, session);
     }
 
     private static void writeTop(List<Scores.Ranked> top, List<JsonNode> keys, JsonGenerator out) throws IOException {
@@ -76,18 +100,6 @@ final class HttpCalls {
             out.writeEndObject();
         }
         out.writeEndArray();
-    }
-
-    private static Write toWrite(JsonNode json, DatasetCodec codec) {
-        JsonObject write = new JsonObject(json, "key", "value", "set", "delete");
-        byte[] key = codec.keys().fromJson(write.get("key"));
-        if (Booleans.countTrue(write.has("value"), write.has("set"), write.flag("delete")) != 1) {
-            throw Inputs.invalid("A write needs exactly one of \"value\", \"set\" and \"delete\": true");
-        }
-        if (write.has("value")) {
-            return Write.put(key, codec.values().fromJson(write.get("value")));
-        }
-        return write.has("set") ? Write.set(key, codec.updates().fromJson(write.get("set"))) : Write.delete(key);
     }
 
     private static Session session(JsonObject body) {

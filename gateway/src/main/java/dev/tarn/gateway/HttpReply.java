@@ -17,8 +17,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  * @param extraHeaders whole lines
  */
 record HttpReply(HttpResponseStatus status, String type, String extraHeaders, ByteBuf body) {
+    static final String JSON = "application/json";
+
     HttpReply(HttpResponseStatus status, String extraHeaders, ByteBuf body) {
-        this(status, "application/json", extraHeaders, body);
+        this(status, JSON, extraHeaders, body);
     }
 
     static HttpReply ok(ByteBuf body) {

@@ -1,15 +1,59 @@
 package dev.tarn.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
+import java.util.Base64;
 import java.util.Locale;
 
 /** Checks of input that both protocols share. */
 final class Inputs {
+    static final int KEYS_IN_ALL_GETS = 10 * Limits.KEYS_PER_REQUEST;
+
+    private static final int DATASETS_PER_REQUEST = 1000;
+    private static final int NAME_CHARS = 1024;
+    private static final String BYTES_TAG = "$bytes";
+
     private Inputs() {}
+
+    static void checkDatasets(int count) {
+        Limits.check("The number of datasets in one read", count, DATASETS_PER_REQUEST);
+    }
+
+    /** For a name that a connection keeps. */
+    static String checkName(String name) {
+        Limits.check("A name's length", name.length(), NAME_CHARS);
+        return name;
+    }
+
+    /** Turns each {"$bytes": BASE64} in the tree into bytes, which no column takes for other text. */
+    static JsonNode withBytes(JsonNode json) {
+        if (json instanceof ObjectNode object) {
+            if (object.size() == 1 && object.path(BYTES_TAG).isTextual()) {
+                return BinaryNode.valueOf(fromBase64(object.get(BYTES_TAG).textValue()));
+            }
+            object.properties().forEach(member -> member.setValue(withBytes(member.getValue())));
+        } else if (json instanceof ArrayNode array) {
+            for (int i = 0; i < array.size(); i++) {
+                array.set(i, withBytes(array.get(i)));
+            }
+        }
+        return json;
+    }
+
+    private static byte[] fromBase64(String text) {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException e) {
+            throw invalid(quote(text) + " is not base64");
+        }
+    }
 
     static TarnException invalid(String message) {
         return new TarnException(ErrorCode.INVALID, message);

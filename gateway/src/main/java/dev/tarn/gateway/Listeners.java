@@ -10,20 +10,26 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's sockets and threads. */
 final class Listeners implements AutoCloseable {
+    private static final long SWEEP_MS = 50;
+    /** How long a stopping gateway still takes requests on open connections, since one may be on its way. */
+    private static final Duration NOTICE = Duration.ofSeconds(1);
+
     private final EventLoopGroup eventLoops =
             Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors());
-    private final ExecutorService largeRequests =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-gateway-large", true));
+    private final ChannelGroup listening = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final ChannelGroup connected = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Datasets datasets;
     private final @Nullable Tls tls;
     private final Resources resources;
@@ -31,7 +37,8 @@ final class Listeners implements AutoCloseable {
     Listeners(Datasets datasets, GatewayLimits limits, @Nullable Tls tls, MeterRegistry metrics) {
         this.datasets = datasets;
         this.tls = tls;
-        resources = new Resources(limits, tls == null ? null : tls.keyring(), largeRequests, metrics);
+        resources = new Resources(limits, tls == null ? null : tls.keyring(), metrics);
+        eventLoops.scheduleWithFixedDelay(resources::sweep, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns the port. */
@@ -42,8 +49,8 @@ final class Listeners implements AutoCloseable {
     }
 
     /** Returns the port. */
-    int listenRedis(InetSocketAddress address) {
-        return listen(address, channel -> new RedisConnection(channel, resources, datasets).start());
+    int listenRedis(InetSocketAddress address, String ownHost) {
+        return listen(address, channel -> new RedisConnection(channel, resources, datasets, ownHost).start());
     }
 
     private int listen(InetSocketAddress address, Consumer<SocketChannel> accept) {
@@ -59,6 +66,7 @@ final class Listeners implements AutoCloseable {
                             tls.acceptAnyone(channel);
                         }
                         accept.accept(channel);
+                        connected.add(channel);
                     }
                 })
                 .bind(address)
@@ -70,12 +78,25 @@ final class Listeners implements AutoCloseable {
                     "Can't listen on " + where + ": " + bound.cause().getMessage(),
                     bound.cause());
         }
+        listening.add(bound.channel());
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Takes no new connection, and waits for the open ones to have their requests answered. */
+    void drain() {
+        listening.close().awaitUninterruptibly();
+        tellAll(Connection.Stopping.SOON, NOTICE);
+        tellAll(Connection.Stopping.NOW, resources.limits.stall());
+    }
+
+    private void tellAll(Connection.Stopping stage, Duration wait) {
+        connected.forEach(channel -> channel.pipeline().fireUserEventTriggered(stage));
+        connected.newCloseFuture().awaitUninterruptibly(wait.toMillis());
     }
 
     @Override
     public void close() {
         Sockets.stop(eventLoops);
-        largeRequests.shutdownNow();
+        resources.close();
     }
 }

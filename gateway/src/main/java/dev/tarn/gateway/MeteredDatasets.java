@@ -44,6 +44,11 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
+    public CompletableFuture<String> cut(String dataset) {
+        return datasets.cut(dataset);
+    }
+
+    @Override
     public long id(String dataset) {
         return datasets.id(dataset);
     }

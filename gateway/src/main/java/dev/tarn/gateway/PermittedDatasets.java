@@ -30,6 +30,11 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
+    public CompletableFuture<String> cut(String dataset) {
+        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.cut(dataset));
+    }
+
+    @Override
     public long id(String dataset) {
         return datasets.id(dataset);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command from a Redis client.
@@ -12,9 +13,14 @@ import java.util.List;
  * @param name in upper case
  * @param arguments without the name
  */
-record RedisCommand(String name, List<byte[]> arguments) {
+record RedisCommand(String name, List<byte[]> arguments, long arrivalNanos) {
+    private static final int WORD_OVERHEAD_BYTES = 64;
+
     static RedisCommand of(List<byte[]> words) {
-        return new RedisCommand(Ascii.toUpperCase(new String(words.getFirst(), UTF_8)), words.subList(1, words.size()));
+        return new RedisCommand(
+                Ascii.toUpperCase(new String(words.getFirst(), UTF_8)),
+                words.subList(1, words.size()),
+                System.nanoTime());
     }
 
     static String text(byte[] bytes) {
@@ -22,6 +28,19 @@ record RedisCommand(String name, List<byte[]> arguments) {
             throw Inputs.invalid(Inputs.quote(new String(bytes, UTF_8)) + " is not valid UTF-8");
         }
         return new String(bytes, UTF_8);
+    }
+
+    /** Null unless it reads or writes data. */
+    @Nullable
+    RedisVerb verb() {
+        return RedisVerb.named(name);
+    }
+
+    long heapBytes() {
+        return WORD_OVERHEAD_BYTES
+                + arguments.stream()
+                        .mapToLong(word -> (long) WORD_OVERHEAD_BYTES + word.length)
+                        .sum();
     }
 
     int size() {

@@ -1,12 +1,16 @@
 package dev.tarn.gateway;
 
+import static dev.tarn.gateway.RedisReplies.attempt;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.Lists;
+import dev.tarn.gateway.RedisVerb.Kind;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,28 +19,44 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The Redis protocol. A connection is a session, so a command must see all that those before it saw or wrote. Pipelines
- * stay fast because neighbouring reads share one batch-get, and neighbouring writes are sent together.
+ * stay fast because each turn takes a run of like commands: reads share one batch-get, and writes are sent together.
  */
 final class RedisConnection extends Connection<RedisCommand> {
     private static final int MAX_RUN = 1000;
+    /** Until a connection has read something, nobody knows how large its values are. */
+    private static final int FIRST_RUN_KEYS = 4;
+
+    private static final long MAX_RUN_BYTES = 4 << 20;
     private static final Set<String> BEFORE_LOGIN = Set.of("AUTH", "HELLO", "QUIT");
+    private static final Resp.Line ABORTED =
+            new Resp.Line("-EXECABORT Transaction discarded because of previous errors.");
 
     private final RedisHandshake handshake;
-    private final RedisData data;
-    /** Clients send a transaction without waiting for MULTI's reply, and believe that none of it ran if that fails. */
-    private boolean inRefusedTransaction;
+    private final RedisSessions sessions;
+    private final RedisReads reads;
+    private final RedisWrites writes;
+    private @Nullable RedisTransaction transaction;
     /** After a shared batch-get fails, this many commands run alone, so that each gets its own answer or error. */
     private int readsToRunAlone;
+    /** In the last reply to reads, or 0. */
+    private long bytesPerKey;
 
-    RedisConnection(SocketChannel channel, Resources resources, Datasets datasets) {
+    private long turnStartNanos;
+
+    RedisConnection(SocketChannel channel, Resources resources, Datasets datasets, String ownHost) {
         super(channel, resources);
-        handshake = new RedisHandshake(resources.keyring);
-        data = new RedisData(handshake.permitted(metered(datasets)));
+        handshake = new RedisHandshake(
+                resources.keyring,
+                new RedisCluster(ownHost, channel.localAddress().getPort()));
+        sessions = new RedisSessions(datasets);
+        reads = new RedisReads(handshake.permitted(room.metered(datasets)), sessions);
+        writes = new RedisWrites(handshake.permitted(datasets), sessions, channel.eventLoop());
     }
 
     void start() {
@@ -46,21 +66,35 @@ final class RedisConnection extends Connection<RedisCommand> {
 
     @Override
     CompletableFuture<ByteBuf> answer(Deque<RedisCommand> commands) {
-        long startNanos = System.nanoTime();
-        String name = commands.getFirst().name();
-        if (RedisRead.COMMANDS.contains(name)) {
-            return read(commands).thenApply(replies -> encode("read", replies, startNanos));
+        turnStartNanos = System.nanoTime();
+        RedisTransaction open = transaction;
+        if (open != null && commands.getFirst().name().equals("EXEC")) {
+            commands.remove();
+            transaction = null;
+            return execute(open);
         }
-        if (RedisData.WRITES.contains(name) && !inRefusedTransaction) {
-            return write(commands).thenApply(replies -> encode("write", replies, startNanos));
-        }
-        RedisCommand command = commands.remove();
-        return completedFuture(encode("other", List.of(attempt(() -> other(command))), startNanos));
+        return switch (kindOf(commands.getFirst())) {
+            case READ -> readRun(commands);
+            case WRITE -> writeRun(commands);
+            case READ_THEN_WRITE -> write(List.of(commands.remove()), UnaryOperator.identity());
+            case OTHER -> completedFuture(otherRun(commands));
+        };
     }
 
     @Override
     ByteBuf farewell(TarnException cause) {
-        return encode("other", List.of(cause), System.nanoTime());
+        turnStartNanos = System.nanoTime();
+        return encode("other", List.of(cause));
+    }
+
+    @Override
+    boolean isMidway() {
+        return transaction != null;
+    }
+
+    @Override
+    long keptBytes() {
+        return transaction == null ? 0 : transaction.bytes();
     }
 
     @Override
@@ -68,77 +102,118 @@ final class RedisConnection extends Connection<RedisCommand> {
         return handshake.awaitsLogin();
     }
 
-    private @Nullable Object other(RedisCommand command) {
-        if (!BEFORE_LOGIN.contains(command.name())) {
-            handshake.requireLogin();
+    private Kind kindOf(RedisCommand command) {
+        RedisVerb verb = command.verb();
+        return verb == null || transaction != null ? Kind.OTHER : verb.kind;
+    }
+
+    private ByteBuf otherRun(Deque<RedisCommand> commands) {
+        try (RedisReplies replies = replies("other")) {
+            do {
+                RedisCommand command = commands.remove();
+                Object reply = attempt(() -> other(command));
+                replies.add(reply, handshake.resp3());
+            } while (replies.bytes() < MemoryBudget.OWN_BYTES / 2
+                    && !commands.isEmpty()
+                    && kindOf(commands.getFirst()) == Kind.OTHER
+                    && !commands.getFirst().name().equals("EXEC"));
+            return replies.take();
         }
-        if (RedisData.WRITES.contains(command.name())) {
-            return Inputs.invalid("Not written, as it is part of a transaction: send DISCARD first");
+    }
+
+    private @Nullable Object other(RedisCommand command) {
+        RedisTransaction open = transaction;
+        if (open != null && !command.name().equals("DISCARD") && !command.name().equals("QUIT")) {
+            return open.queue(command);
+        }
+        if (open == null && !BEFORE_LOGIN.contains(command.name())) {
+            handshake.requireLogin();
         }
         return switch (command.name()) {
             case "QUIT" -> {
                 endAfterReply();
                 yield Resp.OK;
             }
-            case "MULTI", "EXEC", "DISCARD" -> {
-                inRefusedTransaction = command.name().equals("MULTI");
-                yield command.name().equals("DISCARD")
-                        ? Resp.OK
-                        : Inputs.invalid("Tarn has no transactions: use a pipeline without MULTI");
+            case "MULTI" -> {
+                transaction = new RedisTransaction(resources.limits.requestBytes());
+                yield Resp.OK;
             }
-            case "TARN.SESSION" -> data.session(command);
+            case "EXEC", "DISCARD" -> {
+                transaction = null;
+                yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
+            }
+            case "TARN.SESSION" -> sessions.answer(command);
             default -> handshake.answer(command);
         };
     }
 
-    private CompletableFuture<List<Object>> write(Deque<RedisCommand> commands) {
-        List<CompletableFuture<Object>> replies = new ArrayList<>();
-        while (replies.size() < MAX_RUN
-                && !commands.isEmpty()
-                && RedisData.WRITES.contains(commands.getFirst().name())) {
-            replies.add(
-                    completedFuture(commands.remove()).thenCompose(data::write).exceptionally(TarnException::from));
+    private CompletableFuture<ByteBuf> execute(RedisTransaction queued) {
+        RedisCommand write = queued.write();
+        if (queued.isAborted()) {
+            return completedFuture(encode("other", List.of(ABORTED)));
         }
-        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-                .thenApplyAsync(
-                        done -> replies.stream().map(CompletableFuture::join).toList(), channel.eventLoop());
+        if (write != null) {
+            return write(List.of(write), List::of);
+        }
+        return read(RedisRead.alike(queued.reads()), List::of)
+                .exceptionally(thrown -> encode("read", List.of(TarnException.from(thrown))));
     }
 
-    private CompletableFuture<List<Object>> read(Deque<RedisCommand> commands) {
+    private CompletableFuture<ByteBuf> writeRun(Deque<RedisCommand> commands) {
+        List<RedisCommand> run = new ArrayList<>();
+        while (run.size() < MAX_RUN && !commands.isEmpty() && kindOf(commands.getFirst()) == Kind.WRITE) {
+            run.add(commands.remove());
+        }
+        return write(run, UnaryOperator.identity());
+    }
+
+    private CompletableFuture<ByteBuf> write(List<RedisCommand> run, UnaryOperator<List<Object>> shape) {
+        long bytes = run.stream().mapToLong(RedisCommand::heapBytes).sum();
+        return completedFuture(run)
+                .thenComposeAsync(writes::run, resources.parserFor(bytes))
+                .thenApplyAsync(replies -> encode("write", shape.apply(replies)), channel.eventLoop());
+    }
+
+    private CompletableFuture<ByteBuf> readRun(Deque<RedisCommand> commands) {
         List<RedisCommand> taken = new ArrayList<>(List.of(commands.remove()));
-        boolean alone = readsToRunAlone > 0;
+        long mostKeys = readsToRunAlone > 0 ? 0 : keysPerRun();
         readsToRunAlone = Math.max(0, readsToRunAlone - 1);
         Object parsed = attempt(() -> RedisRead.parse(taken.getFirst()));
         if (!(parsed instanceof RedisRead first)) {
-            return completedFuture(List.of(parsed));
+            return completedFuture(encode("read", List.of(parsed)));
         }
         List<RedisRead> run = new ArrayList<>(List.of(first));
         int keys = first.keys().size();
-        while (!alone && !commands.isEmpty()) {
+        while (keys < mostKeys && !commands.isEmpty()) {
             RedisRead next = sharing(commands.getFirst(), first.view());
-            if (next == null || keys + next.keys().size() > MAX_RUN) {
+            if (next == null || keys + next.keys().size() > mostKeys) {
                 break;
             }
             keys += next.keys().size();
             run.add(next);
             taken.add(commands.remove());
         }
-        return fetch(run)
-                .exceptionallyComposeAsync(
-                        thrown -> recover(TarnException.from(thrown), first, taken, commands), channel.eventLoop());
+        return read(run, UnaryOperator.identity())
+                .exceptionallyAsync(
+                        thrown -> recover(TarnException.from(thrown), taken, commands), channel.eventLoop());
+    }
+
+    /** A client that reads slowly then holds little, however much it has asked for. */
+    private long keysPerRun() {
+        long bytes = Math.min(MAX_RUN_BYTES, resources.replies.spareBytes());
+        return bytesPerKey == 0 ? FIRST_RUN_KEYS : Math.min(MAX_RUN, bytes / bytesPerKey);
     }
 
     /** The command as a read, if it can share a batch-get with this view. */
-    private static @Nullable RedisRead sharing(RedisCommand command, @Nullable View view) {
-        return RedisRead.COMMANDS.contains(command.name())
+    private @Nullable RedisRead sharing(RedisCommand command, @Nullable View view) {
+        return kindOf(command) == Kind.READ
                         && attempt(() -> RedisRead.parse(command)) instanceof RedisRead read
                         && Objects.equals(read.view(), view)
                 ? read
                 : null;
     }
 
-    private CompletableFuture<List<Object>> recover(
-            TarnException failure, RedisRead first, List<RedisCommand> taken, Deque<RedisCommand> commands) {
+    private ByteBuf recover(TarnException failure, List<RedisCommand> taken, Deque<RedisCommand> commands) {
         boolean ownFault = switch (failure.code()) {
             case INVALID, TOO_LARGE, NOT_FOUND, FORBIDDEN -> true;
             default -> false;
@@ -146,55 +221,41 @@ final class RedisConnection extends Connection<RedisCommand> {
         if (ownFault && taken.size() > 1) {
             taken.reversed().forEach(commands::addFirst);
             readsToRunAlone = taken.size();
-            return completedFuture(List.of());
+            return Unpooled.EMPTY_BUFFER;
         }
-        if (failure.code() == ErrorCode.INVALID && first.view() instanceof View.Fields) {
-            return fetch(List.of(first.withoutProjection()))
-                    .exceptionallyAsync(thrown -> List.of(TarnException.from(thrown)), channel.eventLoop());
-        }
-        return completedFuture(Collections.nCopies(taken.size(), failure));
+        return encode("read", Collections.nCopies(taken.size(), failure));
     }
 
-    private CompletableFuture<List<Object>> fetch(List<RedisRead> run) {
-        return completedFuture(run)
-                .thenCompose(data::read)
-                .thenApplyAsync(
-                        found -> Streams.zip(
-                                        run.stream(),
-                                        found.stream(),
-                                        (read, keys) ->
-                                                attempt(() -> read.reply().apply(keys)))
-                                .toList(),
+    private CompletableFuture<ByteBuf> read(List<RedisRead> run, UnaryOperator<List<Object>> shape) {
+        int keys = run.stream().mapToInt(read -> read.keys().size()).sum();
+        Function<List<Object>, ByteBuf> encoder = results -> {
+            try (RedisReplies replies = replies("read")) {
+                shape.apply(results).forEach(reply -> replies.add(reply, handshake.resp3()));
+                room.reserve(replies.bytes());
+                bytesPerKey = 1 + room.neededBytes() / Math.max(1, keys);
+                return replies.take();
+            }
+        };
+        return room.run(
+                        Math.min(MAX_RUN_BYTES, bytesPerKey * keys),
+                        () -> reads.run(run).thenApplyAsync(encoder, room.encoder()))
+                .exceptionallyComposeAsync(
+                        // A hash has no schema, so a field that the dataset lacks must read as nil.
+                        thrown -> TarnException.from(thrown).code() == ErrorCode.INVALID
+                                        && run.stream().anyMatch(RedisRead::isProjection)
+                                ? read(List.copyOf(Lists.transform(run, RedisRead::withoutProjection)), shape)
+                                : failedFuture(thrown),
                         channel.eventLoop());
     }
 
-    private ByteBuf encode(String call, List<Object> replies, long startNanos) {
-        ReplyBuffer out = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes());
-        Resp resp = new Resp(out, handshake.resp3());
-        for (Object reply : replies) {
-            Object sent = reply;
-            int start = out.size();
-            try {
-                resp.write(reply);
-                if (call.equals("read")) {
-                    checkRoom(out.size());
-                }
-            } catch (TarnException tooLarge) {
-                sent = tooLarge;
-                out.truncate(start);
-                resp.write(tooLarge);
-            }
-            resources.record("redis", call, startNanos, sent instanceof TarnException failure ? failure : null);
+    private ByteBuf encode(String call, List<Object> results) {
+        try (RedisReplies replies = replies(call)) {
+            results.forEach(reply -> replies.add(reply, handshake.resp3()));
+            return replies.take();
         }
-        return out.take();
     }
 
-    /** The result, or the failure as a reply. */
-    private static Object attempt(Supplier<@Nullable Object> step) {
-        try {
-            return Objects.requireNonNullElse(step.get(), Resp.NULL);
-        } catch (RuntimeException e) {
-            return TarnException.from(e);
-        }
+    private RedisReplies replies(String call) {
+        return new RedisReplies(resources, channel.alloc(), call, turnStartNanos);
     }
 }

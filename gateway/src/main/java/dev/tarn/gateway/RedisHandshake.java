@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.security.Keyring;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,18 +19,20 @@ final class RedisHandshake {
 
     private static final String INFO = "# Server\r\nserver_name:tarn\r\nredis_version:" + REDIS_VERSION
             + "\r\nredis_mode:standalone\r\n# Persistence\r\nloading:0\r\n# Replication\r\nrole:master\r\n"
-            + "# Cluster\r\ncluster_enabled:0\r\n";
+            + "# Cluster\r\ncluster_enabled:1\r\n";
     private static final Map<String, String> CONFIG = Map.of("save", "", "appendonly", "no", "databases", "1");
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     private final long id = LAST_ID.incrementAndGet();
     private final @Nullable Keyring keyring;
+    private final RedisCluster cluster;
     private Login login = Login.NONE;
     private boolean resp3;
     private @Nullable String clientName;
 
     /** Without a keyring, nobody logs in. */
-    RedisHandshake(@Nullable Keyring keyring) {
+    RedisHandshake(@Nullable Keyring keyring, RedisCluster cluster) {
+        this.cluster = cluster;
         this.keyring = keyring;
     }
 
@@ -67,6 +70,7 @@ final class RedisHandshake {
             case "CLIENT" -> client(command);
             case "CONFIG" -> config(command);
             case "COMMAND" -> describeCommands(command);
+            case "CLUSTER" -> cluster.answer(command);
             case "INFO" -> INFO;
             case "READONLY", "READWRITE" -> Resp.OK;
             default -> throw unknown(command.name());
@@ -93,7 +97,7 @@ final class RedisHandshake {
         while (next < command.size()) {
             switch (command.keyword(next++)) {
                 case "AUTH" -> authenticate(command.text(next++), command.text(next++));
-                case "SETNAME" -> clientName = command.text(next++);
+                case "SETNAME" -> clientName = Inputs.checkName(command.text(next++));
                 default -> throw invalid("Syntax error in HELLO option " + Inputs.quote(command.text(next - 1)));
             }
         }
@@ -119,7 +123,7 @@ final class RedisHandshake {
     private @Nullable Object client(RedisCommand command) {
         return switch (command.keyword(0)) {
             case "SETNAME" -> {
-                clientName = command.text(1);
+                clientName = Inputs.checkName(command.text(1));
                 yield Resp.OK;
             }
             case "GETNAME" -> clientName;
@@ -144,17 +148,16 @@ final class RedisHandshake {
         return Maps.filterKeys(CONFIG, names::contains);
     }
 
-    /** With no description, clients fall back on the one that they were built with. */
     private static Object describeCommands(RedisCommand command) {
         if (command.size() > 0) {
             throw invalid("unknown subcommand " + Inputs.quote(command.text(0)));
         }
-        return List.of();
+        return Arrays.stream(RedisVerb.values()).map(RedisVerb::describe).toList();
     }
 
     private static TarnException unknown(String name) {
         return invalid(
                 "unknown command " + Inputs.quote(name) + ": Tarn supports GET, MGET, EXISTS, HGET, HMGET, HGETALL,"
-                        + " SET, HSET, DEL, TARN.MGET, TARN.SCORE and TARN.SESSION");
+                        + " SET, MSET, HSET, HDEL, DEL, TARN.MGET, TARN.SCORE and TARN.SESSION");
     }
 }

@@ -2,7 +2,9 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.SetMultimap;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
@@ -10,13 +12,16 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Types;
 import dev.tarn.records.ValueReader;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Function;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +31,6 @@ import org.jspecify.annotations.Nullable;
  * @param reply makes the reply from what each key has
  */
 record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>, @Nullable Object> reply) {
-    static final Set<String> COMMANDS = Set.of(
-            "GET",
-            "MGET",
-            "EXISTS",
-            "TYPE",
-            "HGET",
-            "HMGET",
-            "HGETALL",
-            "HKEYS",
-            "HVALS",
-            "HLEN",
-            "HEXISTS",
-            "TARN.MGET",
-            "TARN.SCORE");
-
     private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
 
     /** One key's place in a batch-get. */
@@ -84,9 +74,21 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         };
     }
 
-    /** A hash has no schema, so a field that the dataset lacks must read as null and not fail the projection. */
+    /** The same reads without projections if these differ, so that a dataset's keys share one batch-get and version. */
+    static List<RedisRead> alike(List<RedisRead> reads) {
+        SetMultimap<String, Optional<View>> views = HashMultimap.create();
+        reads.forEach(read -> read.keys.forEach(key -> views.put(key.dataset(), Optional.ofNullable(read.view))));
+        return reads.stream()
+                .map(read -> views.get(read.keys.getFirst().dataset()).size() > 1 ? read.withoutProjection() : read)
+                .toList();
+    }
+
+    boolean isProjection() {
+        return view instanceof View.Fields;
+    }
+
     RedisRead withoutProjection() {
-        return view instanceof View.Fields ? new RedisRead(keys, null, reply) : this;
+        return isProjection() ? new RedisRead(keys, null, reply) : this;
     }
 
     private static RedisRead one(byte[] key, @Nullable View view, Function<Found, @Nullable Object> reply) {
@@ -152,8 +154,8 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         return value == null || found.isBytes() ? value : found.reader().toJson(value);
     }
 
-    /** Null fields are left out, as a hash has none. Strings lose their JSON quotes. */
-    private static Map<String, Object> fields(Found found) {
+    /** Null fields are left out, as a hash has none. Strings lose their JSON quotes, and bytes their base64. */
+    static Map<String, Object> fields(Found found) {
         Map<String, Object> fields = new LinkedHashMap<>();
         byte[] value = found.value();
         if (value != null) {
@@ -161,10 +163,19 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
             for (Schema.Field field : found.reader().schema().getFields()) {
                 byte[] json = values.get(field.pos());
                 if (!Arrays.equals(json, JSON_NULL)) {
-                    fields.put(field.name(), json[0] == '"' ? Json.parse(json).textValue() : json);
+                    fields.put(field.name(), json[0] == '"' ? unquoted(field.schema(), json) : json);
                 }
             }
         }
         return fields;
+    }
+
+    private static Object unquoted(Schema column, byte[] json) {
+        Schema type = Types.nonNull(column);
+        String text = Json.parse(json).textValue();
+        boolean binary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
+        boolean shownAsText = type.getLogicalType() instanceof LogicalTypes.Decimal
+                || type.getLogicalType() instanceof LogicalTypes.Uuid;
+        return binary && !shownAsText ? Base64.getDecoder().decode(text) : text;
     }
 }

@@ -17,6 +17,16 @@ final class RedisSessions {
         this.datasets = datasets;
     }
 
+    /** TARN.SESSION DATASET [TOKEN] */
+    Object answer(RedisCommand command) {
+        command.require(command.size() == 1 || command.size() == 2);
+        if (command.size() == 1) {
+            return get(command.text(0)).token();
+        }
+        put(command.text(0), Session.fromToken(command.text(1)));
+        return Resp.OK;
+    }
+
     /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
     Session get(String dataset) {
         long id = datasets.id(dataset);
@@ -29,7 +39,8 @@ final class RedisSessions {
         return session;
     }
 
-    void put(String dataset, Session session) {
+    private void put(String dataset, Session session) {
+        Inputs.checkName(dataset);
         if (entries.size() > PRUNE_ABOVE) {
             entries.keySet().removeIf(name -> datasets.id(name) == 0);
         }

@@ -6,52 +6,67 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the connections of one gateway share. Thread-safe. */
-final class Resources {
+final class Resources implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
 
     private record Series(String protocol, String call, String outcome) {}
 
-    final GatewayLimits limits;
-    /** Parses large requests one at a time, which bounds the heap and keeps the event loops free for small ones. */
-    final Executor largeRequests;
+    private static final int LARGE_REQUEST_BYTES = 128 << 10;
 
+    final GatewayLimits limits;
     /** Null on a plain cluster, where nobody logs in. */
     final @Nullable Keyring keyring;
 
     final ConnectionLimit connections;
-    final AtomicLong bufferedBytes = new AtomicLong();
+    final MemoryBudget requests;
+    final MemoryBudget replies;
+    final ExecutorService largeReplies = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("tarn-gateway-encoder", true));
+
+    /** One at a time, since a parsed request can take many times its size in heap. */
+    private final ExecutorService largeRequests =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("tarn-gateway-parser", true));
 
     private final MeterRegistry metrics;
     private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
 
-    Resources(GatewayLimits limits, @Nullable Keyring keyring, Executor largeRequests, MeterRegistry metrics) {
+    Resources(GatewayLimits limits, @Nullable Keyring keyring, MeterRegistry metrics) {
         this.limits = limits;
-        this.largeRequests = largeRequests;
         this.metrics = metrics;
         this.keyring = keyring;
         connections = new ConnectionLimit(limits.connections(), limits.idleWhenFull());
+        requests = new MemoryBudget(limits);
+        replies = new MemoryBudget(limits);
         metrics.gauge("tarn.gateway.connections", connections, ConnectionLimit::count);
-        metrics.gauge("tarn.gateway.buffered.bytes", bufferedBytes);
+        metrics.gauge("tarn.gateway.buffered.bytes", this, all -> all.requests.heldBytes() + all.replies.heldBytes());
     }
 
-    boolean buffersFull() {
-        return bufferedBytes.get() > limits.bufferBytes();
+    /** A large request is parsed off the event loop, which other connections share. */
+    Executor parserFor(long requestBytes) {
+        return requestBytes > LARGE_REQUEST_BYTES ? largeRequests : Runnable::run;
     }
 
-    /** One holder may go past the budget, or the largest reply could never be made. */
-    boolean tryHold(long bytes) {
-        long limit = limits.bufferBytes();
-        return bufferedBytes.getAndUpdate(held -> held > limit ? held : held + bytes) <= limit;
+    void sweep() {
+        requests.sweep();
+        replies.sweep();
+    }
+
+    @Override
+    public void close() {
+        largeRequests.shutdownNow();
+        largeReplies.shutdownNow();
     }
 
     /** The call's name must come from a fixed set. */

@@ -58,6 +58,27 @@ class HttpTest {
     }
 
     @Test
+    void oneCallReadsSeveralDatasets() throws IOException {
+        gateway.http(post("members/write", PUT) + post("blobs/write", "{'writes':[{'key':'k','value':'dg=='}]}"));
+        String members = "{'dataset':'members'," + GET.substring(1);
+        assertThat(gateway.http(postGets("{'gets':[" + members + ",{'dataset':'blobs','keys':['k']}]}")))
+                .containsSubsequence(
+                        "{'results':[{'version':2", "[{'connections':3},null]},{'version':2", "['dg==']}]}");
+        assertThat(gateway.http(postGets("{'gets':[" + members + ",{'keys':[]}]}")))
+                .startsWith("HTTP/1.1 400")
+                .contains("gets[1]: ");
+    }
+
+    @Test
+    void aCutNeedsNoBody() throws IOException {
+        assertThat(gateway.http(post("members/cut", ""))).endsWith("{'cut':'cut1-1'}");
+    }
+
+    private static String postGets(String body) {
+        return post("", body).replace("/v1/datasets/", "/v1/get");
+    }
+
+    @Test
     void aWriteThatMayBeSavedIsNeverA4xx() throws IOException {
         gateway.datasets.failure = ErrorCode.OUTCOME_UNKNOWN;
         assertThat(gateway.http(post("members/write", PUT))).startsWith("HTTP/1.1 504");
@@ -137,7 +158,12 @@ class HttpTest {
                 api,
                 api.at("/paths/~1v1~1status/get/responses/200/content/application~1json/schema"),
                 body("GET /v1/status HTTP/1.1\r\n\r\n"));
-        assertThat(api.get("paths")).hasSize(5);
+        JsonNode several = api.at("/paths/~1v1~1get/post");
+        String gets =
+                several.at("/requestBody/content/application~1json/example").toString();
+        assertFits(api, several.at("/requestBody/content/application~1json/schema"), Json.parse(gets));
+        assertFits(api, several.at("/responses/200/content/application~1json/schema"), body(postGets(gets)));
+        assertThat(api.get("paths")).hasSize(7);
         assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
                 .map(code -> ErrorCode.valueOf(code.asText()))
                 .containsExactly(ErrorCode.values());

@@ -6,6 +6,7 @@ import static dev.tarn.gateway.TestGateway.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -30,32 +31,46 @@ class LimitsTest {
     }
 
     @Test
-    void stalledUploadsDontStopSmallRequests() throws IOException {
-        try (TestGateway gateway = new TestGateway();
+    void aStalledUploadGivesWayToAPromptOne() throws IOException {
+        try (TestGateway gateway = new TestGateway(10, Duration.ofSeconds(15));
                 Socket stalled = send(gateway.redisPort, HALF_A_LARGE_SET)) {
             await().until(() -> gateway.gauge("buffered.bytes") > 650_000);
-            assertThat(gateway.redis(HALF_A_LARGE_SET)).startsWith("-OVERLOADED");
+
             assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$-1");
-            stalled.shutdownOutput();
+            assertThat(gateway.redis(command("SET", "blobs:k", "v".repeat(900_000))))
+                    .isEqualTo("+OK");
+
+            assertThat(stalled.getInputStream().readAllBytes()).asString().startsWith("-OVERLOADED");
             await().until(() -> gateway.gauge("buffered.bytes") == 0);
         }
     }
 
     @Test
-    void fetchedValuesCountAgainstTheBudgetUntilTheirReplyIsSent() throws IOException {
-        try (TestGateway gateway = new TestGateway()) {
-            gateway.redis(command("SET", "blobs:k", "v".repeat(700_000)) + command("SET", "blobs:small", "v"));
-            try (Socket deaf = send(
-                            gateway.httpPort,
-                            post("blobs/get", "{'keys':['k']}").repeat(100));
-                    Socket deafToo = send(
-                            gateway.httpPort,
-                            post("blobs/get", "{'keys':['k']}").repeat(100))) {
-                await().until(() -> gateway.redis("EXISTS blobs:k\r\n").startsWith("-OVERLOADED"));
-                assertThat(gateway.redis("GET blobs:small\r\n")).isEqualTo("$1 v");
+    void clientsThatDontReadGiveWayToOneThatDoes() throws IOException {
+        String value = "v".repeat(700_000);
+        try (TestGateway gateway = new TestGateway(10, Duration.ofSeconds(30));
+                Closer deaf = Closer.create()) {
+            gateway.redis(command("SET", "blobs:k", value));
+            for (int i = 0; i < 3; i++) {
+                deaf.register(send(
+                        gateway.httpPort, post("blobs/get", "{'keys':['k']}").repeat(100)));
             }
-            await().until(() -> gateway.gauge("buffered.bytes") == 0);
-            assertThat(gateway.redis("EXISTS blobs:k\r\n")).isEqualTo(":1");
+            do {
+                assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$700000 " + value);
+                assertThat(gateway.gauge("buffered.bytes")).isLessThan(2 * TestGateway.BUFFER_BYTES);
+            } while (gateway.gauge("connections") > 1);
+        }
+    }
+
+    @Test
+    void aPipelineOfLargeValuesIsAnsweredInSmallRuns() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.redis(command("SET", "blobs:k", "v".repeat(10_000)));
+            try (Socket slow = send(gateway.redisPort, "GET blobs:k\r\n".repeat(2000))) {
+                slow.shutdownOutput();
+                assertThat(slow.getInputStream().readAllBytes()).hasSize(2000 * 10_010);
+            }
+            assertThat(gateway.datasets.batchSizes).allMatch(keys -> keys <= 4).anyMatch(keys -> keys > 1);
         }
     }
 

@@ -94,6 +94,11 @@ final class MemoryDatasets implements Datasets {
     }
 
     @Override
+    public CompletableFuture<String> cut(String name) {
+        return CompletableFuture.completedFuture("cut1-" + id(name));
+    }
+
+    @Override
     public long id(String name) {
         return datasets.getOrDefault(name, Dataset.getDefaultInstance()).getId();
     }

@@ -62,7 +62,7 @@ class RedisTest {
     void neighbouringReadsShareABatchButNotTheirErrors() throws IOException {
         assertThat(gateway.redis("GET members:1\r\nMGET members:2 members:1\r\nEXISTS members:3\r\n"))
                 .isEqualTo("$-1 *2 $-1 $-1 :0");
-        assertThat(gateway.datasets.batchSizes).containsExactly(3);
+        assertThat(gateway.datasets.batchSizes).containsExactly(4);
         assertThat(gateway.redis("GET members:1\nGET members:x\nGET none:1\nGET 1\nGET\nGET members:1\n"))
                 .matches("\\$-1 -ERR Field 'id'.* -NOT_FOUND .* -ERR A key must be .* -ERR wrong number .* \\$-1");
     }
@@ -82,10 +82,54 @@ class RedisTest {
 
     @Test
     void whatIsNotSupportedWritesNothing() throws IOException {
-        assertThat(gateway.redis(
-                        "SET blobs:k v NX\nMULTI\nSET blobs:k v\nEXEC\nINCR blobs:k\nGET blobs:k\nSET blobs:k v\n"))
-                .containsSubsequence("no options", "no transactions", "Not written", "unknown command 'INCR'")
-                .endsWith("$-1 +OK");
+        assertThat(gateway.redis("SET blobs:k v NX\nINCR blobs:k\nMSET blobs:k v members:1 {}\nEXEC\nGET blobs:k\n"))
+                .containsSubsequence("no options", "unknown command 'INCR'", "one dataset", "EXEC without MULTI")
+                .endsWith("$-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET blobs:k v\nSET blobs:j v",
+                "SET blobs:k v\nGET blobs:k",
+                "GET blobs:k\nSET blobs:k v",
+                "MSET blobs:k v blobs:j v",
+                "INCR blobs:j\nSET blobs:k v"
+            })
+    void aTransactionThatCouldNotBeAtomicWritesNothing(String commands) throws IOException {
+        assertThat(gateway.redis("MULTI\n" + commands + "\nEXEC\nGET blobs:k\n"))
+                .matches("\\+OK .*-ERR .* -EXECABORT .* \\$-1");
+    }
+
+    @Test
+    void aTransactionTakesOneWriteOrAnyReadsInOneBatch() throws IOException {
+        assertThat(gateway.redis("MULTI\nHSET members:1 connections 3 name x\nEXEC\nMULTI\nDEL members:1\nDISCARD\n"))
+                .isEqualTo("+OK +QUEUED *1 :2 +OK +QUEUED +OK");
+        assertThat(
+                        gateway.redis(
+                                "MULTI\nHMGET members:1 name unknown\nHGET members:1 connections\nEXISTS members:2\nEXEC\nMULTI\nEXEC\n"))
+                .isEqualTo("+OK +QUEUED +QUEUED +QUEUED *3 *2 $1 x $-1 $1 3 :0 +OK *0");
+        assertThat(gateway.datasets.batchSizes).containsExactly(3);
+    }
+
+    @Test
+    void msetSavesAllOrRefusesAll() throws IOException {
+        assertThat(gateway.redis("MSET members:1 '{\"connections\":1}' members:2 {}\nEXISTS members:1\n"))
+                .matches("-ERR .*connections.* :0");
+        assertThat(gateway.redis("MSET blobs:a 1 blobs:b 2\nMGET blobs:a blobs:b\n"))
+                .isEqualTo("+OK *2 $1 1 $1 2");
+    }
+
+    @Test
+    void hdelClearsFieldsAndMakesNoRecord() throws IOException {
+        assertThat(gateway.redis("""
+                        HSET members:1 connections 3 name x
+                        HDEL members:1 name embedding unknown
+                        HDEL members:1 connections
+                        HGETALL members:1
+                        HDEL members:2 name
+                        EXISTS members:2
+                        """)).matches(":2 :1 -ERR Field 'connections' .* \\*2 \\$11 connections \\$1 3 :0 :0");
     }
 
     @Test

@@ -19,7 +19,7 @@ final class TestGateway implements AutoCloseable {
     final int httpPort;
     final int redisPort;
 
-    private final Listeners listeners;
+    final Listeners listeners;
 
     TestGateway() {
         this(100, Duration.ofMinutes(1));
@@ -33,7 +33,7 @@ final class TestGateway implements AutoCloseable {
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         httpPort = listeners.listenHttp(anyPort, "gateway.test");
-        redisPort = listeners.listenRedis(anyPort);
+        redisPort = listeners.listenRedis(anyPort, "gateway.test");
     }
 
     static Socket send(int port, String input) throws IOException {

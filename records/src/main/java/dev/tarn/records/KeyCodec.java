@@ -95,12 +95,16 @@ public final class KeyCodec {
         return array != null ? fromJson(array) : fromJava(split(key));
     }
 
-    /** As {@link #fromText(String)}, from UTF-8. A dataset of bytes takes any bytes. */
+    /** As {@link #fromText(String)}, from UTF-8. A dataset of bytes, and a lone column of them, take any as they are. */
     public byte[] fromText(byte[] key) {
-        if (!columns.isEmpty() && !Utf8.isWellFormed(key)) {
+        if (columns.isEmpty()
+                || (columns.size() == 1 && Set.of(Kind.BYTES, Kind.FIXED).contains(Kind.of(type(0))))) {
+            return fromJava(key);
+        }
+        if (!Utf8.isWellFormed(key)) {
             throw new Misfit("A key must be valid UTF-8");
         }
-        return columns.isEmpty() ? fromJava(key) : fromText(new String(key, UTF_8));
+        return fromText(new String(key, UTF_8));
     }
 
     /** From a Java value, or a List or Object[] for a composite key. Any column also takes its text. */

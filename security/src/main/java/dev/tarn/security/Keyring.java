@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Keyring {
     private static final Logger LOG = LoggerFactory.getLogger(Keyring.class);
+    private static final String NODE_KEY_VARIABLE = "TARN_NODE_KEY";
     private static final Map<SecurityConfig, Keyring> OPEN = new ConcurrentHashMap<>();
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
@@ -109,6 +110,11 @@ public final class Keyring {
         }
     }
 
+    private Path ownFile() {
+        String elsewhere = config.isNode() ? System.getenv(NODE_KEY_VARIABLE) : null;
+        return elsewhere == null ? folder.identity(config.name(), config.isNode()) : Path.of(elsewhere);
+    }
+
     private void check(Keys loaded) {
         X509Certificate own = loaded.own().certificate();
         if (Keys.hasExpired(own)) {
@@ -124,7 +130,7 @@ public final class Keyring {
 
     private Keys load(@Nullable Keys earlier) {
         try {
-            String own = SecurityFolder.readSecret(folder.identity(config.name(), config.isNode()));
+            String own = SecurityFolder.readSecret(ownFile());
             String trusted = Files.readString(folder.trusted());
             String users = config.isNode() ? Files.readString(folder.access()) : "";
             String text = own + trusted + users;

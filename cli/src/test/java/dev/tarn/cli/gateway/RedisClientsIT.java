@@ -5,6 +5,7 @@ import static dev.tarn.cli.gateway.GatewayFixture.json;
 import static dev.tarn.cli.gateway.GatewayFixture.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.records.Json;
@@ -13,6 +14,8 @@ import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.api.sync.RedisCommands;
+import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.protocol.ProtocolVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisCluster;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.Response;
@@ -126,15 +130,77 @@ class RedisClientsIT {
                 r.hset("redis:3", mapping={"connections": 3, "embedding": "[1]"})
                 print(r.ping(), r.pipeline(transaction=False).hgetall("redis:3").get("redis:99").execute())
                 try:
-                    r.pipeline().delete("redis:3").execute()
+                    r.pipeline().delete("redis:3").delete("redis:99").execute()
                 except redis.ResponseError as error:
                     print(error)
                 print(r.exists("redis:3"))
                 """;
         assertThat(run("python3", "-c", script, HOST, "" + port, protocol))
                 .startsWith("True [{'connections': '3', 'embedding': '[1.0]'}, None]")
-                .contains("no transactions")
+                .contains("no atomic writes")
                 .endsWith("\n1\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2", "3"})
+    void redisPyWithItsDefaultsAndAsACluster(String protocol) {
+        assumeInstalled("python3", "-c", "import redis");
+        String name = "spellings" + protocol;
+        tarn.cluster.tarn("dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", """
+                {"type": "record", "name": "r", "fields": [{"name": "id", "type": "bytes"},
+                  {"name": "x", "type": ["null", "double"]}, {"name": "ok", "type": ["null", "boolean"]},
+                  {"name": "blob", "type": ["null", "bytes"]}]}""");
+        String script = """
+                import redis, sys
+                host, port, protocol, name = sys.argv[1:]
+                r = redis.Redis(host, int(port), protocol=int(protocol))
+                a, b = name.encode() + b":\\xff", name + ":abcd"
+                r.hset(a, mapping={"x": float("nan"), "ok": 1, "blob": b"\\x08\\x96\\x01"})
+                r.hset(b, mapping={"x": float("-inf"), "blob": "abcd"})
+                print(r.pipeline().hmget(a, "x", "ok", "blob").get(b).execute())
+                print(r.hdel(a, "x", "none"), r.hkeys(a), r.hdel(name + ":absent", "x"), r.exists(name + ":absent"))
+                print(r.mset({a: "{}", b: '{"x": 1}'}), r.hlen(a), r.hget(b, "x"))
+                cluster = redis.RedisCluster(host, int(port), protocol=int(protocol))
+                cluster.hset(a, "x", 0.5)
+                print(cluster.pipeline().hget(a, "x").hget(a, "ok").execute(), len(cluster.mget_nonatomic(a, b)))
+                """;
+        assertThat(run("python3", "-c", script, HOST, "" + port, protocol, name))
+                .isEqualTo("""
+                [[b'NaN', b'true', b'\\x08\\x96\\x01'], b'{"x":"-Infinity","ok":null,"blob":"YWJjZA=="}']
+                1 [b'ok', b'blob'] 0 0
+                True 0 b'1.0'
+                [b'0.5', None] 2
+                """);
+        await().untilAsserted(() -> assertThat(
+                        tarn.values(name, "", "['YWJjZA==']").at("/0/x").asDouble())
+                .isEqualTo(1));
+    }
+
+    @Test
+    void hdelOnAnotherConnectionSeesAWriteThatWasJustSaved() {
+        try (Jedis first = connect(RedisProtocol.RESP2);
+                Jedis second = connect(RedisProtocol.RESP2)) {
+            tarn.cluster.tarn("dataset", "create", "pooled", "--key", "id", "--partitions", "1", "--schema", """
+                    {"type": "record", "name": "r", "fields": [{"name": "id", "type": "int"}, {"name": "x", "type": ["null", "int"]}]}""");
+            for (int key = 0; key < 5; key++) {
+                first.hset("pooled:" + key, "x", "1");
+                assertThat(second.hdel("pooled:" + key, "x")).isEqualTo(1);
+                assertThat(second.hget("pooled:" + key, "x")).isNull();
+            }
+        }
+    }
+
+    @Test
+    void javasClusterClients() {
+        try (JedisCluster jedis = new JedisCluster(new HostAndPort(HOST, port), 60_000)) {
+            assertThat(jedis.set("redis:5", MEMBER)).isEqualTo("OK");
+            assertThat(jedis.hget("redis:5", "connections")).isEqualTo("3");
+        }
+        try (RedisClusterClient client = RedisClusterClient.create("redis://" + HOST + ":" + port);
+                StatefulRedisClusterConnection<String, String> lettuce = client.connect()) {
+            lettuce.sync().set("redis:6", MEMBER);
+            assertThat(lettuce.sync().get("redis:6")).isEqualTo(MEMBER);
+        }
     }
 
     @Test

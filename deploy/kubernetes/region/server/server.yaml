@@ -1,0 +1,23 @@
+# The servers of one zone. The count must match the cluster file. Their memory is mostly page cache.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: server}
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: tarn, role: server}
+  template:
+    metadata:
+      labels: {app: tarn, role: server}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: tarn, role: server}}}
+      containers:
+        - name: tarn
+          resources: {requests: {cpu: 2, memory: 16Gi}, limits: {memory: 16Gi}}
+          volumeMounts: [{name: data, mountPath: /data}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 200Gi}}}

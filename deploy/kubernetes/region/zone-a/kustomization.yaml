@@ -1,0 +1,4 @@
+nameSuffix: -a
+resources: [../server]
+labels:
+  - {pairs: {zone: a}, includeTemplates: true, fields: [{kind: StatefulSet, path: spec/selector/matchLabels}]}

@@ -1,0 +1,4 @@
+nameSuffix: -b
+resources: [../server]
+labels:
+  - {pairs: {zone: b}, includeTemplates: true, fields: [{kind: StatefulSet, path: spec/selector/matchLabels}]}

@@ -1,0 +1,186 @@
+package dev.tarn.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.tarn.gateway.arrow.ArrowStream;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
+import dev.tarn.security.Caller;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Takes one connection's HTTP requests, one at a time, to their calls, and encodes the answers. */
+final class HttpRouter {
+    private static final String STATUS_PATH = "/v1/status";
+    private static final Pattern CALL_PATH = Pattern.compile("/v1/(?:datasets/([^/]+)/(get|score|write|cut)|get)");
+
+    private record Content(String type, Encoder encoder) {
+        static Content json(Json.Content content) {
+            return new Content(HttpReply.JSON, out -> Json.write(content, out));
+        }
+    }
+
+    private interface Encoder {
+        void writeTo(ReplyBuffer out) throws IOException;
+    }
+
+    private final Channel channel;
+    private final Resources resources;
+    private final ReplyRoom room;
+    private final Datasets datasets;
+    private final BrowserGuard guard;
+    private String call = "other";
+
+    HttpRouter(Channel channel, Resources resources, ReplyRoom room, Datasets datasets, BrowserGuard guard) {
+        this.channel = channel;
+        this.resources = resources;
+        this.room = room;
+        this.datasets = room.metered(datasets);
+        this.guard = guard;
+    }
+
+    /** Decides who calls. Every request but those for static files passes through here. */
+    Caller admit(HttpRequest head) {
+        guard.check(head);
+        return resources.keyring == null
+                ? Caller.ANYONE
+                : Login.fromHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
+                        .identify(resources.keyring);
+    }
+
+    /** Never fails: a failure has its answer too. */
+    CompletableFuture<HttpReply> answer(HttpRequest head, byte[] body) {
+        long startNanos = System.nanoTime();
+        call = "other";
+        return completedFuture(body)
+                .thenCompose(content -> route(head, content))
+                .handle((reply, thrown) -> {
+                    TarnException failure = thrown == null ? null : TarnException.from(thrown);
+                    resources.record("http", call, startNanos, failure);
+                    return failure == null ? reply : HttpReply.error(failure);
+                });
+    }
+
+    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
+        String path = path(head);
+        StaticFile file = StaticFile.at(path);
+        if (file != null) {
+            guard.check(head);
+            return only(HttpMethod.GET, head, () -> completedFuture(file.reply()));
+        }
+        Caller caller = admit(head);
+        if (path.equals(STATUS_PATH)) {
+            call = "status";
+            return only(
+                    HttpMethod.GET,
+                    head,
+                    () -> read(
+                            () -> datasets.overview(caller),
+                            json -> new Content(HttpReply.JSON, out -> out.write(json))));
+        }
+        Matcher match = CALL_PATH.matcher(path);
+        if (!match.matches()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    "There is nothing at " + Inputs.quote(path) + "; see " + StaticFile.OPENAPI_PATH);
+        }
+        return only(HttpMethod.POST, head, () -> {
+            call = match.group(2) == null ? "get_several" : match.group(2);
+            HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
+            return completedFuture(body)
+                    .thenComposeAsync(
+                            text -> invoke(calls, match.group(1), parse(text), wantsArrow(head)),
+                            resources.parserFor(body.length));
+        });
+    }
+
+    private JsonNode parse(byte[] body) {
+        return body.length == 0 && call.equals("cut")
+                ? JsonNodeFactory.instance.objectNode()
+                : Inputs.withBytes(Json.parse(body));
+    }
+
+    private CompletableFuture<HttpReply> invoke(HttpCalls calls, String dataset, JsonNode body, boolean arrow) {
+        return switch (call) {
+            case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
+            case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
+            case "score" -> read(() -> calls.score(dataset, body), Content::json);
+            case "cut" -> read(() -> calls.cut(dataset, body), Content::json);
+            // A saved write must never be answered with a 4xx, so its reply asks for no room.
+            default ->
+                calls.write(dataset, body).thenApply(saved -> HttpReply.ok(Unpooled.wrappedBuffer(Json.write(saved))));
+        };
+    }
+
+    private <T> CompletableFuture<HttpReply> read(Supplier<CompletableFuture<T>> fetch, Function<T, Content> content) {
+        return room.run(0, () -> fetch.get().thenApplyAsync(result -> encode(content.apply(result)), room.encoder()));
+    }
+
+    private HttpReply encode(Content content) {
+        ReplyBuffer body = new ReplyBuffer(channel.alloc(), resources.limits.replyBytes());
+        try {
+            content.encoder().writeTo(body);
+            room.reserve(body.size());
+            return new HttpReply(HttpResponseStatus.OK, content.type(), "", body.take());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            body.truncate(0);
+        }
+    }
+
+    /** One stream after another. */
+    private Content arrow(List<GetDocument> gets) {
+        return new Content(ArrowStream.MEDIA_TYPE, out -> {
+            for (GetDocument get : gets) {
+                get.writeArrow(out, resources.limits.replyBytes() - out.size());
+            }
+        });
+    }
+
+    private static Content several(List<GetDocument> gets) {
+        return Content.json(json -> {
+            json.writeStartObject();
+            json.writeArrayFieldStart("results");
+            for (GetDocument get : gets) {
+                get.writeTo(json);
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+        });
+    }
+
+    private static boolean wantsArrow(HttpRequest head) {
+        return head.headers().getAll(HttpHeaderNames.ACCEPT).stream()
+                .anyMatch(types -> types.contains(ArrowStream.MEDIA_TYPE));
+    }
+
+    private static CompletableFuture<HttpReply> only(
+            HttpMethod method, HttpRequest head, Supplier<CompletableFuture<HttpReply>> reply) {
+        return head.method().equals(method) ? reply.get() : completedFuture(HttpReply.wrongMethod(method.name()));
+    }
+
+    private static String path(HttpRequest head) {
+        try {
+            return new QueryStringDecoder(head.uri()).path();
+        } catch (IllegalArgumentException e) {
+            throw Inputs.invalid("The path " + Inputs.quote(head.uri()) + " is not well formed");
+        }
+    }
+}

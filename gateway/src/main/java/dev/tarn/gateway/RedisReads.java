@@ -1,0 +1,67 @@
+package dev.tarn.gateway;
+
+import com.google.common.collect.Lists;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.Session;
+import dev.tarn.gateway.RedisRead.Found;
+import dev.tarn.protocol.get.View;
+import dev.tarn.records.ValueReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the reads of one Redis connection, in its sessions. */
+record RedisReads(Datasets datasets, RedisSessions sessions) {
+    private record Source(String dataset, @Nullable View view) {}
+
+    private record Batch(List<RedisKey> keys, CompletableFuture<IntFunction<Found>> found) {
+        Supplier<Found> add(RedisKey key) {
+            int index = keys.size();
+            keys.add(key);
+            return () -> found.join().apply(index);
+        }
+    }
+
+    /** Fetches the keys in one batch-get for each dataset and view. Each reply is made when it is taken from the list. */
+    CompletableFuture<List<Object>> run(List<RedisRead> reads) {
+        Map<Source, Batch> batches = new LinkedHashMap<>();
+        List<Supplier<@Nullable Object>> replies = new ArrayList<>();
+        for (RedisRead read : reads) {
+            List<Supplier<Found>> places = read.keys().stream()
+                    .map(key -> batches.computeIfAbsent(
+                                    new Source(key.dataset(), read.view()),
+                                    source -> new Batch(new ArrayList<>(), new CompletableFuture<>()))
+                            .add(key))
+                    .toList();
+            replies.add(
+                    () -> read.reply().apply(places.stream().map(Supplier::get).toList()));
+        }
+        Inputs.checkDatasets(batches.size());
+        CompletableFuture<?>[] sent = batches.entrySet().stream()
+                .map(entry -> send(entry.getKey(), entry.getValue()))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(sent).thenApply(done -> Lists.transform(replies, RedisReplies::attempt));
+    }
+
+    private CompletableFuture<Void> send(Source source, Batch batch) {
+        Session session = sessions.get(source.dataset());
+        return datasets.read(
+                        source.dataset(),
+                        codec -> batch.keys().stream()
+                                .map(key -> key.encode(codec))
+                                .toList(),
+                        source.view(),
+                        session)
+                .thenAccept(result -> batch.found().complete(found(result, source.view(), session)));
+    }
+
+    private static IntFunction<Found> found(ReadResult<byte[]> result, @Nullable View view, Session session) {
+        ValueReader reader = GetDocument.reader(result, view instanceof View.Fields fields ? fields.names() : null);
+        return index -> new Found(result, index, reader, session);
+    }
+}

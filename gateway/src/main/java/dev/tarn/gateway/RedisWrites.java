@@ -1,0 +1,139 @@
+package dev.tarn.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.tarn.client.Write;
+import dev.tarn.gateway.RedisRead.Found;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import dev.tarn.records.Untyped;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Carries out the writes of one Redis connection, in its sessions. */
+record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop) {
+    private static final long RECHECK_MS = 200;
+    private static final long MOST_RECHECK_MS = 10_000;
+
+    /** Sends all at once, in order. Gives each one's reply or failure. */
+    CompletableFuture<List<Object>> run(List<RedisCommand> commands) {
+        List<CompletableFuture<Object>> replies = commands.stream()
+                .map(command ->
+                        completedFuture(command).thenCompose(this::write).exceptionally(TarnException::from))
+                .toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> Lists.transform(replies, CompletableFuture::join));
+    }
+
+    private CompletableFuture<Object> write(RedisCommand command) {
+        return switch (command.name()) {
+            case "SET" -> {
+                if (command.size() > 2) {
+                    throw Inputs.invalid(
+                            "SET takes no options: writes are unconditional, and a time to live is the dataset's");
+                }
+                yield put(command);
+            }
+            case "MSET" -> put(command);
+            case "HSET", "HMSET" -> setFields(command);
+            case "HDEL" -> clearFields(command);
+            default -> delete(command);
+        };
+    }
+
+    private CompletableFuture<Object> put(RedisCommand command) {
+        command.require(command.size() % 2 == 0);
+        List<List<byte[]>> pairs = Lists.partition(command.from(0), 2);
+        String dataset = RedisKey.oneDataset(RedisKey.parseAll(Lists.transform(pairs, List::getFirst)));
+        return save(
+                dataset,
+                Resp.OK,
+                codec -> pairs.stream()
+                        .map(pair -> Write.put(
+                                RedisKey.parse(pair.getFirst()).encode(codec.keys()),
+                                codec.isBytes()
+                                        ? pair.getLast()
+                                        : codec.values().fromJson(Json.parse(pair.getLast()))))
+                        .toList());
+    }
+
+    private CompletableFuture<Object> setFields(RedisCommand command) {
+        command.require(command.size() >= 3 && command.size() % 2 == 1);
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int i = 1; i < command.size(); i += 2) {
+            fields.put(command.text(i), Untyped.of(command.bytes(i + 1)));
+        }
+        return set(RedisKey.parse(command.bytes(0)), fields, command.name().equals("HSET") ? fields.size() : Resp.OK);
+    }
+
+    /**
+     * Setting a field of an absent key would make a record, so the key is read first. It counts as absent only once the
+     * read can't lack a write that was saved before the command came.
+     */
+    private CompletableFuture<Object> clearFields(RedisCommand command) {
+        RedisKey key = RedisKey.parse(command.bytes(0));
+        List<String> names =
+                command.from(1).stream().map(RedisCommand::text).distinct().toList();
+        long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
+        return new RedisReads(datasets, sessions)
+                .run(List.of(new RedisRead(List.of(key), null, List::getFirst)))
+                .thenComposeAsync(
+                        results -> clearFields(command, key, names, (Found) results.getFirst(), ageMs), eventLoop);
+    }
+
+    private CompletableFuture<Object> clearFields(
+            RedisCommand command, RedisKey key, List<String> names, Found found, long ageMs) {
+        if (found.value() != null) {
+            long present =
+                    names.stream().filter(RedisRead.fields(found)::containsKey).count();
+            List<String> known = names.stream()
+                    .filter(name -> found.reader().schema().getField(name) != null)
+                    .toList();
+            return known.isEmpty()
+                    ? completedFuture(0)
+                    : set(key, Maps.toMap(known, name -> NullNode.getInstance()), present);
+        }
+        if (found.result().lagMs() <= ageMs) {
+            return completedFuture(0);
+        }
+        if (ageMs > MOST_RECHECK_MS) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nothing was written: the replicas lag too much to tell whether the key exists");
+        }
+        Executor later = CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
+        return completedFuture(command).thenComposeAsync(this::clearFields, later);
+    }
+
+    private CompletableFuture<Object> set(RedisKey key, Map<String, ?> fields, Object reply) {
+        return save(
+                key.dataset(),
+                reply,
+                codec -> List.of(
+                        Write.set(key.encode(codec.keys()), codec.updates().fromJava(fields))));
+    }
+
+    private CompletableFuture<Object> delete(RedisCommand command) {
+        List<RedisKey> keys = RedisKey.parseAll(command.from(0));
+        return save(
+                RedisKey.oneDataset(keys),
+                keys.size(),
+                codec -> keys.stream()
+                        .map(key -> Write.delete(key.encode(codec.keys())))
+                        .toList());
+    }
+
+    private CompletableFuture<Object> save(String dataset, Object reply, Function<DatasetCodec, List<Write>> writes) {
+        return datasets.write(dataset, writes, sessions.get(dataset)).thenApply(saved -> reply);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tarn.gateway.arrow;
+
+import dev.tarn.protocol.Limits;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.apache.avro.io.Decoder;
+
+/** One of a column's buffers: little-endian numbers, bytes or bits. */
+final class Buffer {
+    /** Makes the buffers of one batch, and bounds them together. A null takes a byte in Avro, and up to 32 here. */
+    static final class Allocator {
+        private final long maxBytes;
+        private long bytes;
+
+        Allocator(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        Buffer newBuffer() {
+            return new Buffer(this);
+        }
+    }
+
+    private final Allocator allocator;
+    private ByteBuffer bytes = ByteBuffer.allocate(0);
+    private int bits;
+
+    private Buffer(Allocator allocator) {
+        this.allocator = allocator;
+    }
+
+    int size() {
+        return bytes.position();
+    }
+
+    /** The buffer to put exactly so many more bytes into. */
+    ByteBuffer grow(long more) {
+        allocator.bytes += more;
+        Limits.check("The reply's size in bytes so far", allocator.bytes, allocator.maxBytes);
+        if (bytes.remaining() < more) {
+            int capacity = (int) Math.max(size() + more, 2L * bytes.capacity());
+            bytes = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
+        }
+        return bytes;
+    }
+
+    void addZeros(int count) {
+        grow(count).position(size() + count);
+    }
+
+    void addBits(boolean bit, int count) {
+        int end = bits + count;
+        addZeros(Math.ceilDiv(end, Byte.SIZE) - size());
+        byte[] array = bytes.array();
+        for (int at = bits; bit && at < end; at++) {
+            array[at / Byte.SIZE] |= (byte) (1 << at % Byte.SIZE);
+        }
+        bits = end;
+    }
+
+    void copy(Decoder in, long count) throws IOException {
+        int start = size();
+        in.readFixed(grow(count).array(), start, (int) count);
+        bytes.position(start + (int) count);
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+        out.write(bytes.array(), 0, size());
+    }
+}

@@ -1,0 +1,155 @@
+"""Datasets and sessions. Their methods are those of `Calls`, sent through a blocking or an async client."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import threading
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from ._calls import Call, Calls, Document, Request, T
+from ._types import Key, V
+
+if TYPE_CHECKING:
+    from ._clients import AsyncClient, Client
+
+P = ParamSpec("P")
+D = TypeVar("D", bound="_Handle[Any]")
+
+_NEW_SESSION = ""
+
+
+class _Handle(Generic[V]):
+    def __init__(self, calls: Calls[V]) -> None:
+        self._calls = calls
+
+
+class _InSession:
+    _token: str | None
+
+    @property
+    def token(self) -> str | None:
+        """Carries the session to another process or region. None before the first call."""
+        return self._token
+
+
+class Exchange(Generic[D]):
+    """Calls that travel in one request, each on its dataset or session."""
+
+    def __init__(self, parts: Sequence[tuple[D, Call[Any]]]) -> None:
+        self._parts = parts
+        self._sessions = [
+            handle if isinstance(handle, _InSession) and call.action != "cut" else None for handle, call in parts
+        ]
+
+    def sessions(self) -> list[Any]:
+        """Those whose turns it must take first, in an order that can't deadlock."""
+        return sorted({session for session in self._sessions if session}, key=id)
+
+    def request(self) -> Request:
+        tokens = [session and (session._token or _NEW_SESSION) for session in self._sessions]
+        return Request([call for _, call in self._parts], tokens)
+
+    def finish(self, replies: list[Document]) -> list[Any]:
+        for session, reply in zip(self._sessions, replies, strict=True):
+            if session:
+                session._token = reply["session"]
+        return [call.parse(reply) for (_, call), reply in zip(self._parts, replies, strict=True)]
+
+
+Read = tuple[D, Iterable[Key], Sequence[str] | None]
+
+
+def gets(reads: Iterable[Read[D]], make: Callable[[Calls[Any], Any, Any], Call[Any]]) -> Exchange[D]:
+    parts = [(handle, make(handle._calls, keys, fields)) for handle, keys, fields in reads]
+    sessions = [handle for handle, _ in parts if isinstance(handle, _InSession)]
+    if not parts or len(set(sessions)) < len(sessions):
+        raise ValueError("Give at least one read, and each session at most once")
+    return Exchange(parts)
+
+
+def _blocking(make: Callable[Concatenate[Calls[V], P], Call[T]]) -> Callable[Concatenate[Dataset[V], P], T]:
+    @functools.wraps(make, assigned=("__name__", "__doc__"))
+    def method(self: Dataset[V], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        result: T = self._client._run(Exchange([(self, make(self._calls, *args, **kwargs))]))[0]
+        return result
+
+    return method
+
+
+def _awaitable(
+    make: Callable[Concatenate[Calls[V], P], Call[T]],
+) -> Callable[Concatenate[AsyncDataset[V], P], Coroutine[Any, Any, T]]:
+    @functools.wraps(make, assigned=("__name__", "__doc__"))
+    async def method(self: AsyncDataset[V], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        result: T = (await self._client._run(Exchange([(self, make(self._calls, *args, **kwargs))])))[0]
+        return result
+
+    return method
+
+
+class Dataset(_Handle[V]):
+    """Reads and writes one dataset. A write returns once it is saved."""
+
+    def __init__(self, client: Client, calls: Calls[V]) -> None:
+        super().__init__(calls)
+        self._client = client
+
+    def session(self, token: str | None = None) -> Session[V]:
+        """Starts a session, or continues the one that gave the token."""
+        return Session(self._client, self._calls, token)
+
+    get = _blocking(Calls[V].get)
+    get_many = _blocking(Calls[V].get_many)
+    get_arrays = _blocking(Calls[V].get_arrays)
+    get_table = _blocking(Calls[V].get_table)
+    score = _blocking(Calls[V].score)
+    top = _blocking(Calls[V].top)
+    put = _blocking(Calls[V].put)
+    set = _blocking(Calls[V].set)
+    delete = _blocking(Calls[V].delete)
+    write = _blocking(Calls[V].write)
+    cut = _blocking(Calls[V].cut)
+
+
+class Session(Dataset[V], _InSession):
+    """A dataset in which no key goes back on what was read or written. Its calls run one at a time."""
+
+    def __init__(self, client: Client, calls: Calls[V], token: str | None) -> None:
+        super().__init__(client, calls)
+        self._token = token
+        self._turn = threading.Lock()
+
+
+class AsyncDataset(_Handle[V]):
+    """A `Dataset` whose calls are awaited."""
+
+    def __init__(self, client: AsyncClient, calls: Calls[V]) -> None:
+        super().__init__(calls)
+        self._client = client
+
+    def session(self, token: str | None = None) -> AsyncSession[V]:
+        """Starts a session, or continues the one that gave the token."""
+        return AsyncSession(self._client, self._calls, token)
+
+    get = _awaitable(Calls[V].get)
+    get_many = _awaitable(Calls[V].get_many)
+    get_arrays = _awaitable(Calls[V].get_arrays)
+    get_table = _awaitable(Calls[V].get_table)
+    score = _awaitable(Calls[V].score)
+    top = _awaitable(Calls[V].top)
+    put = _awaitable(Calls[V].put)
+    set = _awaitable(Calls[V].set)
+    delete = _awaitable(Calls[V].delete)
+    write = _awaitable(Calls[V].write)
+    cut = _awaitable(Calls[V].cut)
+
+
+class AsyncSession(AsyncDataset[V], _InSession):
+    """A `Session` whose calls are awaited."""
+
+    def __init__(self, client: AsyncClient, calls: Calls[V], token: str | None) -> None:
+        super().__init__(client, calls)
+        self._token = token
+        self._turn = asyncio.Lock()

@@ -1,0 +1,113 @@
+"""Values through a real gateway."""
+
+import asyncio
+from collections.abc import Callable
+from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
+from typing import Any
+from uuid import UUID
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import tarn
+
+Create = Callable[..., str]
+FLOATS = {"type": "array", "items": "float"}
+
+
+def logical(kind: str, name: str, /, **more: Any) -> dict[str, Any]:
+    return {"type": kind, "logicalType": name, **more}
+
+
+def test_bytes_and_missing_times_never_become_other_text(client: tarn.Client, create: Create) -> None:
+    seen = ["null", logical("long", "local-timestamp-micros")]
+    rows = client.records(create(id="string", name=["null", "string"], blob=["null", "bytes"], seen=seen)).session()
+    rows.put(b"u1", {"name": b"abc", "blob": b"abcd", "seen": np.datetime64("2026-05-06T07:00:00", "ns")})
+    assert rows.get("u1").value == {"name": "abc", "blob": "YWJjZA==", "seen": "2026-05-06T07:00:00"}
+    assert rows.get_many(np.array([b"u1", b"u2"]), fields=["name"]).values == [{"name": "abc"}, None]
+
+    rows.set("u1", {"name": pd.NaT, "seen": pd.NaT})
+    assert rows.get(b"u1").value == {"name": None, "blob": "YWJjZA==", "seen": None}
+    for wrong in (lambda: rows.set("u1", {"name": b"\xff"}), lambda: rows.get(b"\xff")):
+        with pytest.raises(tarn.TarnError, match=r"INVALID.*(bytes|UTF-8)"):
+            wrong()
+    with pytest.raises(tarn.TarnError, match="null"):
+        rows.get(pd.NaT)
+    assert rows.cut().startswith("cut1-")
+
+
+def test_every_type_comes_back_in_arrow(client: tarn.Client, create: Create) -> None:
+    point = {"type": "record", "name": "Point", "fields": [{"name": "x", "type": ["null", "int"]}]}
+    cases: dict[str, tuple[Any, Any]] = {
+        "flag": ("boolean", True),
+        "small": ("int", -3),
+        "large": (["long", "null"], 2**63 - 1),
+        "single": ("float", 0.5),
+        "double": ("double", 0.1),
+        "text": (["null", "string"], "é"),
+        "blob": ("bytes", b"\xff\x00"),
+        "fixed": ({"type": "fixed", "name": "Two", "size": 2}, b"ab"),
+        "symbol": ({"type": "enum", "name": "Tier", "symbols": ["a", "b"]}, "b"),
+        "price": (logical("bytes", "decimal", precision=9, scale=2), Decimal("-1.50")),
+        "huge": (logical("bytes", "decimal", precision=50, scale=0), Decimal(10**45)),
+        "uuid": (logical("fixed", "uuid", name="Id", size=16), str(UUID(int=7))),
+        "day": (logical("int", "date"), date(2026, 1, 2)),
+        "clock": (logical("int", "time-millis"), time(1, 2, 3)),
+        "at": (logical("long", "timestamp-micros"), datetime(2026, 1, 2, 3, tzinfo=timezone.utc)),
+        "local": (logical("long", "local-timestamp-millis"), datetime(2026, 1, 2, 3)),
+        "wait": (logical("long", "duration-micros"), timedelta(seconds=90)),
+        "holes": ({"type": "array", "items": ["null", "float"]}, [1.0, None] * 9),
+        "points": ({"type": "array", "items": point}, [{"x": 1}, {"x": None}]),
+        "counts": ({"type": "map", "values": FLOATS}, {"k": [1.0]}),
+        "either": (["null", "long", "string"], "five"),
+        "nothing": ("null", None),
+    }
+    rows = client.records(create(id="long", **{name: kind for name, (kind, _) in cases.items()})).session()
+    row = {name: value for name, (_, value) in cases.items()}
+    rows.put(1, row)
+
+    table = rows.get_table([1, 2] * 9)
+    table.validate(full=True)
+    present = {**row, "counts": [("k", [1.0])], "tarn.found": True}
+    assert table.to_pylist() == [present, {**dict.fromkeys(row), "tarn.found": False}] * 9
+    assert {len(array) for array in rows.get_arrays([1, 2]).arrays.values()} == {2}
+    assert rows.get_table([]).num_rows == 0
+
+
+def test_vectors_come_back_as_a_matrix(client: tarn.Client, create: Create) -> None:
+    rows = client.records(create(id="long", vector=FLOATS, count=["null", "long"], ragged=FLOATS)).session()
+    vectors = np.random.default_rng(1).random((500, 128), np.float32)
+    counts = [None if i == 7 else 2**60 + i for i in range(500)]
+    rows.write(tarn.Put(i, {"vector": vectors[i], "count": counts[i], "ragged": [0.5] * (i % 3)}) for i in range(500))
+
+    whole = rows.get_arrays(np.arange(500), ["vector"])
+    assert whole.arrays["vector"].dtype == np.float32
+    assert np.array_equal(whole.arrays["vector"], vectors)
+    assert whole.found.all() and whole.version == 0 and whole.lag_ms >= 0
+
+    some = rows.get_arrays([2, 999, 1], ["count", "vector", "ragged"])
+    assert some.found.tolist() == [True, False, True]
+    assert np.array_equal(some.arrays["vector"], [vectors[2], [np.nan] * 128, vectors[1]], equal_nan=True)
+    assert some.arrays["count"].tolist() == [2**60 + 2, 0, 2**60 + 1]
+    assert some.arrays["ragged"].tolist() == [[0.5, 0.5], None, [0.5]]
+    assert rows.get_arrays([7, 8], ["count"]).arrays["count"].tolist() == [None, 2**60 + 8]
+
+
+def test_one_call_reads_several_datasets_in_their_sessions(client: tarn.Client, create: Create, gateway: str) -> None:
+    names = create(id="long", n="int"), create()
+    numbers, blobs = client.records(names[0]).session(), client.raw(names[1]).session()
+    numbers.put(1, {"n": 5})
+    blobs.put(b"\xff", b"\x00")
+
+    async def read() -> list[tarn.Arrays]:
+        async with tarn.AsyncClient(gateway) as other:
+            sessions = other.records(names[0]).session(numbers.token), other.raw(names[1]).session(blobs.token)
+            return await other.get_arrays([(sessions[0], [1], ["n"]), (sessions[1], [b"\xff", "x"], None)])
+
+    first, second = asyncio.run(read())
+    assert first.arrays["n"].tolist() == [5]
+    assert second.arrays["value"].tolist() == [b"\x00", None]
+    with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
+        client.get_tables([(numbers, [1], None), (client.records("missing"), [1], None)])
