@@ -106,6 +106,12 @@ final class DatasetCommand {
                 description = "After this long without a push, fold the stream into a new version. Default: 7d.")
         Duration checkpoint = Duration.ZERO;
 
+        @Option(
+                names = "--order-by",
+                paramLabel = "COL",
+                description = "A column of event time. A write that is older there than its row is ignored.")
+        String orderBy = "";
+
         @Override
         void run() throws IOException {
             DatasetSpec spec = spec();
@@ -132,6 +138,7 @@ final class DatasetCommand {
                     .setExpectedBytes(size)
                     .setExpectedKeysPerSecond(reads)
                     .setExpectedStreamBytesPerSecond(stream)
+                    .setOrderBy(orderBy)
                     .setTtlMs(ttl.toMillis())
                     .setCheckpointMs(checkpoint.toMillis());
             if (reads < 0) {

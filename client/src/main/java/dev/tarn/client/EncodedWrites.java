@@ -6,13 +6,15 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.ValueCodec;
+import dev.tarn.records.StreamRecords;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** A batch of writes as log records. Making one checks them all. */
@@ -35,15 +37,15 @@ final class EncodedWrites {
         codec = DatasetCodec.of(dataset);
         records = new byte[writes.size()][];
         partitions = new int[writes.size()];
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         long bytes = 0;
         int index = 0;
         for (Write write : writes) {
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
-            partitions[index] =
-                    KeyHash.partition(KeyHash.of(key), dataset.getSpec().getPartitions());
+            partitions[index] = placement.partition(key);
             records[index++] = checked(write.record()).toByteArray();
-            bytes += key.length + valueBytes(write.record());
+            bytes += key.length + StreamRecords.valueBytes(write.record());
             Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
         }
     }
@@ -57,10 +59,14 @@ final class EncodedWrites {
         return IntStream.range(0, records.length).mapToLong(this::bytes).sum();
     }
 
-    private static int valueBytes(StreamRecord record) {
-        return record.hasSet()
-                ? record.getSet().getSerializedSize()
-                : record.getPut().size();
+    /** Whether any has an id. */
+    boolean hasIds() {
+        return writes.stream().anyMatch(write -> !write.record().getIdBytes().isEmpty());
+    }
+
+    /** Whether a server of the first format would skip any. */
+    boolean needsUpgrade() {
+        return writes.stream().anyMatch(write -> write.record().getFormat() > 1);
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */
@@ -73,21 +79,35 @@ final class EncodedWrites {
     }
 
     private StreamRecord validated(StreamRecord record) {
-        Limits.check("A value's size in bytes", valueBytes(record), Limits.VALUE_BYTES);
-        if (record.hasSet()) {
-            if (codec.isBytes()) {
-                throw new TarnException(
-                        ErrorCode.INVALID,
-                        "Dataset " + dataset.getSpec().getName() + " holds opaque bytes, which have no fields to set");
+        Limits.check("A value's size in bytes", StreamRecords.valueBytes(record), Limits.VALUE_BYTES);
+        if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
+            throw invalid("holds opaque bytes, which have no fields to set");
+        }
+        StreamRecords.validate(record, codec);
+        checkOrder(record);
+        OptionalInt schemaId = StreamRecords.schemaId(record, codec);
+        return schemaId.isPresent() ? withFingerprint(record, schemaId.getAsInt()) : record;
+    }
+
+    /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
+    private void checkOrder(StreamRecord record) {
+        String column = dataset.getSpec().getOrderBy();
+        if (column.isEmpty()) {
+            if (record.hasOrder()) {
+                throw invalid("has no order column, so a delete takes no time");
             }
-            codec.updates().validate(record.getSet());
-            return withFingerprint(record, record.getSet().getSchemaId());
+        } else if (record.hasAdd() || record.hasAppend()) {
+            if (StreamRecords.fields(record).containsFields(column)) {
+                throw invalid("is ordered by " + column + ", which nothing can be added to");
+            }
+        } else if (StreamRecords.order(record, column, codec).isEmpty()) {
+            throw invalid("is ordered by " + column + ", so each put, set and delete needs a value there");
         }
-        if (record.hasPut() && !codec.isBytes()) {
-            codec.values().validate(record.getPut().asReadOnlyByteBuffer());
-            return withFingerprint(record, ValueCodec.schemaId(record.getPut().asReadOnlyByteBuffer()));
-        }
-        return record;
+    }
+
+    private TarnException invalid(String what) {
+        return new TarnException(
+                ErrorCode.INVALID, "Dataset " + dataset.getSpec().getName() + " " + what);
     }
 
     private StreamRecord withFingerprint(StreamRecord record, int schemaId) {

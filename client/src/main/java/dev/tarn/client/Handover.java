@@ -13,6 +13,7 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.records.StreamRecords;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -127,7 +128,8 @@ final class Handover {
     }
 
     private void askLog(Place place, Round round) {
-        var unused = log.append(Topic.stream(place.datasetId()), place.partition(), Write.HEARTBEAT.toByteArray())
+        var unused = log.append(
+                        Topic.stream(place.datasetId()), place.partition(), StreamRecords.HEARTBEAT.toByteArray())
                 .handle((offset, failure) ->
                         failure == null ? round.done.complete(null) : round.done.completeExceptionally(failure));
     }

@@ -1,6 +1,8 @@
 package dev.tarn.client;
 
 import dev.tarn.records.DatasetCodec;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.avro.Schema;
@@ -50,5 +52,38 @@ public final class RecordWrite {
 
     public static RecordWrite delete(Object key) {
         return new RecordWrite(null, codec -> Write.delete(codec.keys().fromJava(key)));
+    }
+
+    /** For a dataset with an order column. Later writes with a lower value there than {@code at} are ignored. */
+    public static RecordWrite delete(Object key, Object at) {
+        return new RecordWrite(
+                null,
+                codec -> Write.delete(
+                        codec.keys().fromJava(key), codec.orderColumn().of(at)));
+    }
+
+    /** Adds to these numbers, which are the pushed row's or 0 at first. */
+    public static RecordWrite add(Object key, Map<String, ? extends Number> amounts) {
+        return new RecordWrite(
+                null,
+                codec -> Write.add(codec.keys().fromJava(key), codec.updates().amounts(amounts)));
+    }
+
+    /** Appends to these lists, each of which then keeps its last so many items. */
+    public static RecordWrite append(Object key, Map<String, ? extends List<?>> items, int keepLast) {
+        return new RecordWrite(
+                null,
+                codec ->
+                        Write.append(codec.keys().fromJava(key), codec.updates().items(items), keepLast));
+    }
+
+    /** See {@link Write#at}. */
+    public RecordWrite at(Instant event) {
+        return new RecordWrite(schema, encoder.andThen(write -> write.at(event)));
+    }
+
+    /** See {@link Write#withId}. */
+    public RecordWrite withId(String id) {
+        return new RecordWrite(schema, encoder.andThen(write -> write.withId(id)));
     }
 }

@@ -4,23 +4,24 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.OrderColumn;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.records.UpdateCodec;
+import java.time.Instant;
 
 /** One change to one key, in stored form. */
 public final class Write {
-    private static final int FORMAT = 1;
-
-    /** Changes no key. */
-    static final StreamRecord HEARTBEAT =
-            StreamRecord.newBuilder().setFormat(FORMAT).setHeartbeat(true).build();
-
     private final StreamRecord record;
 
     private Write(byte[] key, StreamRecord.Builder change) {
-        record = change.setFormat(FORMAT).setKey(ByteString.copyFrom(key)).build();
+        this(change.setKey(ByteString.copyFrom(key)));
     }
 
-    private Write(StreamRecord record) {
-        this.record = record;
+    private Write(StreamRecord.Builder record) {
+        this.record = record.setFormat(StreamRecords.formatOf(record)).build();
     }
 
     public static Write put(byte[] key, byte[] value) {
@@ -31,9 +32,41 @@ public final class Write {
         return new Write(key, StreamRecord.newBuilder().setDelete(true));
     }
 
+    /** For a dataset with an order column. The order is {@link OrderColumn#of} a value there. */
+    public static Write delete(byte[] key, long order) {
+        return new Write(key, StreamRecord.newBuilder().setDelete(true).setOrder(order));
+    }
+
     /** Replaces some fields of a record. */
     public static Write set(byte[] key, FieldUpdates fields) {
         return new Write(key, StreamRecord.newBuilder().setSet(fields));
+    }
+
+    /** Adds {@link UpdateCodec#amounts} to some fields. */
+    public static Write add(byte[] key, FieldUpdates amounts) {
+        return new Write(key, StreamRecord.newBuilder().setAdd(amounts));
+    }
+
+    /** Appends {@link UpdateCodec#items} to some lists, each of which then keeps its last so many. */
+    public static Write append(byte[] key, FieldUpdates items, int keepLast) {
+        return new Write(key, StreamRecord.newBuilder().setAppend(items).setKeepLast(keepLast));
+    }
+
+    /** The same add or append, which doesn't count in a version that was pushed as of a later time than its event. */
+    public Write at(Instant event) {
+        try {
+            return new Write(record.toBuilder().setEventMs(event.toEpochMilli()));
+        } catch (ArithmeticException e) {
+            throw new TarnException(ErrorCode.INVALID, "The event time " + event + " is out of range", e);
+        }
+    }
+
+    /** The same write, which changes nothing if its key has had one with this id within {@link Limits#ID_WINDOW_MS}. */
+    public Write withId(String id) {
+        if (id.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "A write's id can't be empty");
+        }
+        return new Write(record.toBuilder().setId(id));
     }
 
     /**
@@ -42,8 +75,7 @@ public final class Write {
      */
     public Write within(long fromMs, long untilMs) {
         return new Write(record.toBuilder()
-                .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs))
-                .build());
+                .setWindow(AppendWindow.newBuilder().setFromMs(fromMs).setUntilMs(untilMs)));
     }
 
     StreamRecord record() {

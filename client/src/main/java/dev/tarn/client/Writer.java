@@ -79,7 +79,7 @@ final class Writer {
     private CompletableFuture<EncodedWrites> prepare(
             Request request, @Nullable EncodedWrites early, CompletableFuture<?> synced, long deadlineMs) {
         Dataset known = known(request.name());
-        if (early != null && known != null && known.getId() == early.dataset.getId() && known.getStreamed()) {
+        if (early != null && known != null && known.getId() == early.dataset.getId() && isOpenFor(early, known)) {
             return completedFuture(early);
         }
         EncodedWrites writes = tryEncode(request, known);
@@ -116,11 +116,22 @@ final class Writer {
     }
 
     private CompletableFuture<EncodedWrites> openStream(EncodedWrites writes, long deadlineMs) {
-        if (writes.dataset.getStreamed() || writes.records.length == 0) {
+        if (isOpenFor(writes, writes.dataset) || writes.records.length == 0) {
             return completedFuture(writes);
         }
-        Command.Builder open = Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
+        if (writes.needsUpgrade()) {
+            States.requireUpgraded(control.state(), "An add, an append or a write with an id");
+        }
+        Command.Builder open = writes.hasIds()
+                ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
+                : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
         return commands.submit(writes.dataset, open, deadlineMs - loop.nowMs()).thenApply(dataset -> writes);
+    }
+
+    private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
+        return dataset.getStreamed()
+                && (dataset.getTakesIds() || !writes.hasIds())
+                && (States.upgraded(control.state()) || !writes.needsUpgrade());
     }
 
     private CompletableFuture<Long> append(Topic topic, EncodedWrites writes, int index) {

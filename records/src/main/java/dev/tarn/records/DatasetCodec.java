@@ -63,6 +63,15 @@ public final class DatasetCodec {
         return updates;
     }
 
+    /** The dataset's own. Throws INVALID if it has none. */
+    public OrderColumn orderColumn() {
+        if (definition.spec.getOrderBy().isEmpty()) {
+            throw new Misfit(
+                    "Dataset " + definition.spec.getName() + " has no order column, so a delete takes no time");
+        }
+        return orderColumn(definition.spec.getOrderBy());
+    }
+
     public OrderColumn orderColumn(String name) {
         return new OrderColumn(schemas, name);
     }

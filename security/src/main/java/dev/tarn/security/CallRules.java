@@ -43,7 +43,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             caller.requireNode();
         }
         switch (command.getActionCase()) {
-            case ADD_SCHEMA, OPEN_STREAM, BEGIN_PUSH, TOUCH_PUSH, SEAL_PUSH, RELEASE_PUSH, ABORT_PUSH ->
+            case ADD_SCHEMA, OPEN_STREAM, TAKE_IDS, BEGIN_PUSH, TOUCH_PUSH, SEAL_PUSH, RELEASE_PUSH, ABORT_PUSH ->
                 caller.require(Right.WRITE, command.getDataset());
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());

@@ -15,6 +15,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
@@ -37,9 +38,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what the dataset reads as. The server
- * that leads partition 0 in the first healthy region acts as the pusher, and each partition's leader as a task. It is
- * a push like any other from there on, so a second pusher is refused and a dead one is aborted.
+ * Lets the log of a dataset that streams but gets no push be trimmed, by pushing what its stream has come to. The server
+ * that leads partition 0 in the first healthy region acts as the pusher, and a replica of each partition as a task. A
+ * task that fails is tried again by itself, on the next replica. It is a push like any other from there on, so a second
+ * pusher is refused and a dead one is aborted.
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -49,6 +51,7 @@ final class Checkpointer {
     private static final long COMMAND_TIMEOUT_MS = 30_000;
     private static final long REVIEW_MS = 1_000;
     private static final int PARTITIONS_AT_ONCE = 16;
+    private static final int TRIES_PER_PARTITION = 3;
 
     private final NodeConfig node;
     private final Resources resources;
@@ -81,18 +84,20 @@ final class Checkpointer {
                 state.get().getNextOffset() - States.currentVersion(dataset).getActivatedOffset();
         long ageMs = records * States.HEARTBEAT_MS / Math.max(1, state.get().getRegionsCount());
         return dataset.getStreamed()
+                && States.upgraded(state.get())
                 && ageMs >= intervalMs(dataset.getSpec())
                 && dataset.getPushesList().stream().noneMatch(States::running);
     }
 
     private boolean inCharge(Dataset dataset) {
         return States.healthyRegions(state.get()).indexOf(node.region()) == 0
-                && leader(dataset, 0).equals(Optional.of(node.name()));
+                && replica(dataset, 0, 0).equals(Optional.of(node.name()));
     }
 
-    private Optional<String> leader(Dataset dataset, int partition) {
-        return States.placement(dataset, node.region(), partition).getReplicasList().stream()
-                .findFirst();
+    /** The leader for turn 0, and then round the others. */
+    private Optional<String> replica(Dataset dataset, int partition, int turn) {
+        List<String> line = States.placement(dataset, node.region(), partition).getReplicasList();
+        return line.isEmpty() ? Optional.empty() : Optional.of(line.get(turn % line.size()));
     }
 
     private static long intervalMs(DatasetSpec spec) {
@@ -105,7 +110,7 @@ final class Checkpointer {
         if (replica == null || !replica.serving()) {
             return;
         }
-        // Leaves room for a later push of older data, and takes no write that has yet to expire.
+        // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
         long asOfMs = Math.max(0, replica.stream().state().clock().latestMs() - intervalMs(spec) / 2)
                 - Math.max(spec.getRewindMs(), spec.getTtlMs());
@@ -114,6 +119,8 @@ final class Checkpointer {
             new Job(dataset).run(asOfMs);
         }
     }
+
+    private record Task(long attempt, CheckpointPart part) {}
 
     private final class Job {
         private final Dataset dataset;
@@ -140,28 +147,30 @@ final class Checkpointer {
             activity.when(sealed, done -> end(REVIEW_MS), this::failed);
         }
 
-        private CompletableFuture<List<CheckpointPart>> writeAll() {
+        private CompletableFuture<List<Task>> writeAll() {
             touching.repeat(
                     States.TOUCH_PUSH_MS, () -> send(Command.newBuilder().setTouchPush(pushId)));
-            List<CompletableFuture<CheckpointPart>> parts = new ArrayList<>();
+            List<CompletableFuture<Task>> parts = new ArrayList<>();
             for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
                 int partition = i;
                 CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
                         ? CompletableFuture.completedFuture(true)
                         : parts.get(i - PARTITIONS_AT_ONCE);
-                parts.add(turn.thenCompose(_ -> write(partition)));
+                parts.add(turn.thenCompose(_ -> write(partition, 0)));
             }
             return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                     .thenApply(
                             done -> parts.stream().map(CompletableFuture::join).toList());
         }
 
-        private CompletableFuture<CheckpointPart> write(int partition) {
+        private CompletableFuture<Task> write(int partition, int turn) {
             ClusterState latest = state.get();
             String server = States.dataset(latest, dataset.getId())
-                    .flatMap(now -> leader(now, partition))
+                    .flatMap(now -> replica(now, partition, turn))
                     .orElseThrow(() -> new TarnException(ErrorCode.UNAVAILABLE, "A partition has no replica"));
+            long attempt = pushId + (long) turn * Limits.PARTITIONS + partition;
             WriteCheckpoint.Builder write = WriteCheckpoint.newBuilder()
+                    .setAttempt(attempt)
                     .setDatasetId(dataset.getId())
                     .setPartition(partition)
                     .setPushId(pushId);
@@ -170,15 +179,27 @@ final class Checkpointer {
                     .live()
                     .transport()
                     .call(latest.getServersOrThrow(server).getAddress(), call, PART_TIMEOUT_MS)
-                    .thenApply(Reply::getCheckpointPart);
+                    .thenApply(reply -> new Task(attempt, reply.getCheckpointPart()))
+                    .exceptionallyCompose(failure -> turn + 1 < TRIES_PER_PARTITION && isRunning()
+                            ? write(partition, turn + 1)
+                            : CompletableFuture.failedFuture(failure));
         }
 
-        private CompletableFuture<Reply> seal(List<CheckpointPart> parts) {
+        private boolean isRunning() {
+            return States.dataset(state.get(), dataset.getId())
+                    .flatMap(now -> States.push(now, pushId))
+                    .map(States::running)
+                    .orElse(true);
+        }
+
+        private CompletableFuture<Reply> seal(List<Task> parts) {
             SealPush.Builder seal = SealPush.newBuilder().setPushId(pushId).setConfirmed(true);
-            seal.getManifestBuilder().addAttempts(pushId);
-            for (CheckpointPart part : parts) {
-                seal.getManifestBuilder().addPartitions(part.getManifest());
-                seal.addMinPosition(part.getPosition());
+            for (Task task : parts) {
+                seal.getManifestBuilder()
+                        .addAttempts(task.attempt())
+                        .addPartitions(task.part().getManifest());
+                seal.addMinPosition(task.part().getPosition());
+                seal.setAddedKeys(seal.getAddedKeys() + task.part().getAddedKeys());
             }
             return send(Command.newBuilder().setSealPush(seal));
         }

@@ -55,7 +55,7 @@ class NewerFormatTest {
     void aStoreIsKeptAndNotServed(String name) throws IOException {
         b.stop();
         Path file = b.files(name).getFirst();
-        byte[] newer = inFormatTwo(Files.readAllBytes(file), FRAME_HEADER_BYTES);
+        byte[] newer = inFormatThree(Files.readAllBytes(file), FRAME_HEADER_BYTES);
         Files.write(file, newer);
         b.start();
         rig.loop.runFor(10_000);
@@ -85,7 +85,7 @@ class NewerFormatTest {
         // This is all that a server sees of a newer control record: its state stops being current.
         rig.controllerUp = false;
         rig.loop.runFor(1_000);
-        long offset = rig.append(Rig.record(KEY).setFormat(2).setPut(ByteString.EMPTY));
+        long offset = rig.append(Rig.record(KEY).setFormat(3).setPut(ByteString.EMPTY));
         rig.loop.runFor(10_000);
         assertThat(rig.replicas()).allSatisfy(server -> {
             assertThat(server.replica().getPosition()).isLessThanOrEqualTo(offset);
@@ -99,7 +99,7 @@ class NewerFormatTest {
         blocks.add(KEY.getBytes(UTF_8), new byte[1]);
         Topic topic = Topic.batch(Rig.DATASET, 102);
         rig.await(rig.log.create(topic, 2));
-        rig.await(rig.log.append(topic, 0, inFormatTwo(blocks.finish(), BLOCK_HEADER_BYTES)));
+        rig.await(rig.log.append(topic, 0, inFormatThree(blocks.finish(), BLOCK_HEADER_BYTES)));
         rig.change(dataset -> dataset.addPushes(Push.newBuilder()
                 .setId(102)
                 .setStage(Push.Stage.SEALED)
@@ -120,8 +120,8 @@ class NewerFormatTest {
         assertThat(file).hasBinaryContent(before);
     }
 
-    private static byte[] inFormatTwo(byte[] bytes, int headerBytes) {
-        LittleEndian.putInt(bytes, Integer.BYTES, 2);
+    private static byte[] inFormatThree(byte[] bytes, int headerBytes) {
+        LittleEndian.putInt(bytes, Integer.BYTES, 3);
         Crc.stamp(bytes, 0, headerBytes);
         return bytes;
     }

@@ -77,13 +77,16 @@ class RandomFaultsTest {
     }
 
     @Test
-    void aCompactedCopyThatLosesItsPeersStartsAgainFromTheLog(@TempDir Path dir) throws IOException {
+    void aCompactedCopyThatLosesItsPeersIsFinishedFromTheLog(@TempDir Path dir) throws IOException {
         try (Rig rig = new Rig(dir, DatasetSpec.newBuilder().addKeyColumns("id"))) {
             rig.change(dataset -> dataset.addSchemas(SCHEMA));
             List<String> keys = Rig.keys(200);
             keys.forEach(key -> write(rig, key, 0, true));
-            // Compaction now drops the puts, which the keys' later entries contain.
-            IntStream.rangeClosed(1, 2).forEach(step -> keys.forEach(key -> write(rig, key, step, false)));
+            // Compaction now drops most puts, but not those of every tenth key.
+            IntStream.rangeClosed(1, 3)
+                    .forEach(step ->
+                            keys.forEach(key -> write(rig, key, step, step < 3 && keys.indexOf(key) % 10 > 0)));
+            keys.forEach(key -> write(rig, key, 4, keys.indexOf(key) % 10 > 0));
             rig.loop.runFor(5_000);
 
             TestServer b = rig.server("b");
@@ -91,8 +94,9 @@ class RandomFaultsTest {
             b.start();
             rig.loop.runUntil(5_000, () -> b.count("stream.bytes", "source", "copy") > PAD.length());
             rig.replicas().forEach(server -> server.cutOff = !server.equals(b));
+            assertThat(b.replica().getServing()).isFalse();
             rig.awaitServing("b");
-            assertThat(b.count("corrupt.replicas")).isEqualTo(1);
+            assertThat(b.count("corrupt.replicas")).isZero();
             for (String key : keys) {
                 assertThat(b.bytes(0, key)).isEqualTo(rig.server("a").bytes(0, key));
             }

@@ -92,6 +92,17 @@ class UpdateTest {
     }
 
     @Test
+    void onlyWhatWasStreamedExpires() {
+        push(101, 1, 1);
+        set(Map.of("y", 2));
+        expect(1, "1 2");
+        rig.loop.runFor(TTL_MS + 2_000);
+        expect(1, "1 1");
+        set(Map.of("x", 3));
+        expect(1, "3 1");
+    }
+
+    @Test
     void aSetRenewsTheWholeKey() {
         put(rig.dataset(), 2, 2);
         rig.loop.runFor(TTL_MS - 5_000);

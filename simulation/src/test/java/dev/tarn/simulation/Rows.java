@@ -100,7 +100,7 @@ final class Rows {
                 .concat(value.substring(1));
         return List.of(
                 new byte[] {-1, -1, -1},
-                sound.toBuilder().setFormat(2).build().toByteArray(),
+                sound.toBuilder().setFormat(3).build().toByteArray(),
                 sound.toBuilder().setSchemaFingerprint(1).build().toByteArray(),
                 sound.toBuilder()
                         .setPut(value.substring(0, value.size() - 1))

@@ -155,6 +155,7 @@ final class Truth {
         for (Version earlier : versions.subList(0, (int) number)) {
             first = Math.max(first, earlier.getCut(partition(key)));
         }
+        Answer afterExpiry = row;
         long expiresAtMs = Long.MAX_VALUE;
         for (int position = (int) version.getCut(partition(key)); ; position++) {
             if (position >= first && row.equals(answer)) {
@@ -164,10 +165,11 @@ final class Truth {
                 return NOWHERE;
             }
             Saved next = stream.get(position);
-            row = next.appendTimeMs() >= expiresAtMs ? absent : row;
+            row = next.appendTimeMs() >= expiresAtMs ? afterExpiry : row;
             if (next.key() == key) {
                 expiresAtMs = shape.ttlMs() == 0 ? Long.MAX_VALUE : next.appendTimeMs() + shape.ttlMs();
                 row = Rows.after(row, next.record());
+                afterExpiry = next.record().hasSet() ? afterExpiry : absent;
             }
         }
     }

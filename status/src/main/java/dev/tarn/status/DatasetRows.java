@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
@@ -28,8 +27,9 @@ public final class DatasetRows {
                 .put("replicas", States.replicas(spec))
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)
                 .put("ttl_ms", spec.getTtlMs())
+                .put("order_by", spec.getOrderBy().isEmpty() ? null : spec.getOrderBy())
                 .put("version", current.getNumber());
-        return withSize(summary, manifest(dataset, current));
+        return withSize(summary, dataset, push(dataset, current));
     }
 
     public static ArrayNode versions(Dataset dataset) {
@@ -41,7 +41,7 @@ public final class DatasetRows {
                     .put("rollback", version.getRollback())
                     .put("as_of", version.getAsOfMs() == 0 ? null : time(version.getAsOfMs()))
                     .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()));
-            versions.add(withSize(row, manifest(dataset, version)));
+            versions.add(withSize(row, dataset, push(dataset, version)));
         }
         return versions;
     }
@@ -55,7 +55,7 @@ public final class DatasetRows {
                         .put("push", pushId(push.getId()))
                         .put("stage", stage(push))
                         .put("failure", push.hasFailure() ? push.getFailure().getMessage() : null);
-                pushes.add(withSize(row, push.getManifest()));
+                pushes.add(withSize(row, dataset, push));
             }
         }
         return pushes;
@@ -75,11 +75,11 @@ public final class DatasetRows {
         return Instant.ofEpochMilli(epochMs).toString();
     }
 
-    private static Manifest manifest(Dataset dataset, Version version) {
-        return States.push(dataset, version.getPushId()).map(Push::getManifest).orElse(Manifest.getDefaultInstance());
+    private static Push push(Dataset dataset, Version version) {
+        return States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance());
     }
 
-    private static ObjectNode withSize(ObjectNode row, Manifest manifest) {
-        return row.put("keys", States.keys(manifest)).put("bytes", States.bytes(manifest));
+    private static ObjectNode withSize(ObjectNode row, Dataset dataset, Push push) {
+        return row.put("keys", States.keys(dataset, push)).put("bytes", States.bytes(dataset, push));
     }
 }

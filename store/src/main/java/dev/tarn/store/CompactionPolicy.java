@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a segment ends, and which to compact.
@@ -14,6 +15,8 @@ record CompactionPolicy(int maxSegmentBytes) {
     private static final int SMALL_BYTES = 256 << 10;
 
     private static final double MIN_GARBAGE_SHARE = 0.4;
+    /** On a disk that is nearly full. */
+    private static final double SCARCE_GARBAGE_SHARE = 0.1;
 
     long segmentBytes(long liveBytes) {
         return Math.clamp(liveBytes / 8, smallBytes(), maxSegmentBytes);
@@ -24,14 +27,31 @@ record CompactionPolicy(int maxSegmentBytes) {
         return Math.max(1, smallBytes() / 2);
     }
 
-    /** The neighbouring segments to merge next, or none. The last segment is still open, and never among them. */
-    List<Segment> choose(StreamTable table) {
-        if (table.diskBytes() <= 2 * table.liveBytes() + smallBytes()) {
+    /** Whether a finished segment is large enough for its index to be saved. */
+    boolean isWorthHints(Segment segment) {
+        return segment.file.size() >= maxSegmentBytes / 64;
+    }
+
+    /** The segments up to the last that holds a trimmed entry. They come first, so that such data leaves the disk. */
+    static List<Segment> trimmed(List<Segment> segments, long trim) {
+        int end = 0;
+        for (int i = 0; i < segments.size() && segments.get(i).from < trim; i++) {
+            end = segments.get(i).summary.firstOffset() < trim ? i + 1 : end;
+        }
+        return segments.subList(0, end);
+    }
+
+    /** The neighbouring segments to merge for their garbage, or none. The last is still open, and never among them. */
+    List<Segment> choose(StreamTable table, BooleanSupplier shortOfRoom) {
+        long liveBytes = table.liveBytes();
+        long garbage = table.segmentBytes() - liveBytes - smallBytes();
+        boolean due = garbage > liveBytes;
+        if (!due && (garbage <= liveBytes * SCARCE_GARBAGE_SHARE || !shortOfRoom.getAsBoolean())) {
             return List.of();
         }
         List<Segment> closed = table.segments().subList(0, table.segments().size() - 1);
         int best = -1;
-        double bestShare = MIN_GARBAGE_SHARE;
+        double bestShare = due ? MIN_GARBAGE_SHARE : SCARCE_GARBAGE_SHARE;
         for (int i = 0; i < closed.size(); i++) {
             double share = (double) garbage(closed.get(i)) / closed.get(i).file.size();
             if (share > bestShare) {
@@ -39,7 +59,7 @@ record CompactionPolicy(int maxSegmentBytes) {
                 bestShare = share;
             }
         }
-        return best < 0 ? List.of() : widen(closed, best, segmentBytes(table.liveBytes()));
+        return best < 0 ? List.of() : widen(closed, best, segmentBytes(liveBytes));
     }
 
     /** Takes in neighbours while the run frees as much as it copies, so that small segments don't pile up. */
@@ -56,15 +76,15 @@ record CompactionPolicy(int maxSegmentBytes) {
     }
 
     private boolean pays(List<Segment> run, long maxLiveBytes) {
-        long live = run.stream().mapToLong(segment -> segment.liveBytes).sum();
+        long live = run.stream().mapToLong(Segment::liveBytes).sum();
         long size = run.stream().mapToLong(segment -> segment.file.size()).sum();
         return live <= maxLiveBytes && 2 * live <= size;
     }
 
     /** Leaves out the headers that compaction would write again, so that its own output is never chosen. */
     private long garbage(Segment segment) {
-        long headers = (segment.liveBytes / chunkBytes() + 1) * FeedChunk.HEADER_BYTES;
-        return segment.file.size() - segment.liveBytes - headers;
+        long headers = (segment.liveBytes() / chunkBytes() + 1) * (FeedChunk.HEADER_BYTES + Integer.BYTES);
+        return segment.file.size() - segment.liveBytes() - headers;
     }
 
     private int smallBytes() {

@@ -44,9 +44,7 @@ public final class EntryCopier {
      */
     public int copy(int first, int end, MemorySegment target, int mark) {
         try {
-            if (mark != NO_MARK) {
-                leaveOutMarked(first, end, (byte) mark);
-            }
+            leaveOutMarked(first, end, mark);
             int copied = copyChosen(first, end, target);
             Mapping.raisePendingFault();
             return copied;
@@ -95,15 +93,28 @@ public final class EntryCopier {
         }
     }
 
-    private void leaveOutMarked(int first, int end, byte mark) {
+    private void leaveOutMarked(int first, int end, int mark) {
         for (int key = first; key < end; key++) {
             Probe probe = batch.probe(key);
             int valueStart = headerSizes[key] + probe.keyLength;
-            if (valueStart < sizes[key]
-                    && probe.mapping().memory().get(JAVA_BYTE, probe.position + valueStart) == mark) {
+            if (valueStart < sizes[key] && (hasMark(probe, valueStart, mark) || isCheckpointDelta(probe, valueStart))) {
                 sizes[key] = 0;
             }
         }
+    }
+
+    private static boolean hasMark(Probe probe, int valueStart, int mark) {
+        return mark != NO_MARK && probe.mapping().memory().get(JAVA_BYTE, probe.position + valueStart) == (byte) mark;
+    }
+
+    private boolean isCheckpointDelta(Probe probe, int valueStart) {
+        Checkpoint checkpoint = probe.checkpoint();
+        if (checkpoint == null) {
+            return false;
+        }
+        int length = Math.min(Long.BYTES, probe.size - valueStart);
+        probe.mapping().copy(probe.position + valueStart, header, 0, length);
+        return checkpoint.isMarked(header, 0, length);
     }
 
     private int copyChosen(int first, int end, MemorySegment target) {

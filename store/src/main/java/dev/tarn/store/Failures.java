@@ -17,8 +17,12 @@ final class Failures {
         return corrupt(file + " is damaged");
     }
 
+    static TarnException unavailable(String message) {
+        return new TarnException(ErrorCode.UNAVAILABLE, message);
+    }
+
     static TarnException closed(Path store) {
-        return new TarnException(ErrorCode.UNAVAILABLE, store + " is closed");
+        return unavailable(store + " is closed");
     }
 
     static TarnException io(String action, Path path, IOException cause) {

@@ -5,20 +5,30 @@ import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.protocol.batch.LittleEndian;
+import dev.tarn.store.StreamEntry.Kind;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The entries for the log offsets {@code [from, to)}, in offset order. The same bytes go over the wire and onto disk:
- * a {@link Frame} whose payload is {@code epoch:4 latestMs:6 peakCount:2 trim:8 completeAt:8}, then the entries, then
- * {@code end:8 ms:8} for each peak of the {@link LogClock}.
+ * a {@link Frame} whose payload is {@code epoch:4 latestMs:6 peakCount:2 trim:8 completeAt:8 previous:4 trailCount:4},
+ * then the entries, then the trail, then {@code end:8 ms:8} for each peak of the {@link LogClock}.
+ *
+ * <p>The trail has the fingerprints of the last records below {@code to}, four bytes each, and {@code previous} that of
+ * the record before {@code from}. Format 1 has neither.
  */
 public final class FeedChunk {
+    public static final int FORMAT = 2;
+
     private static final int EPOCH_AT = Frame.HEADER_BYTES;
     private static final int CLOCK_AT = EPOCH_AT + Integer.BYTES;
     private static final int TRIM_AT = CLOCK_AT + Long.BYTES;
     private static final int COMPLETE_AT = TRIM_AT + Long.BYTES;
-    static final int HEADER_BYTES = COMPLETE_AT + Long.BYTES;
+    private static final int PREVIOUS_AT = COMPLETE_AT + Long.BYTES;
+    private static final int TRAIL_COUNT_AT = PREVIOUS_AT + Integer.BYTES;
+    static final int HEADER_BYTES = TRAIL_COUNT_AT + Integer.BYTES;
     private static final int PEAK_BYTES = 2 * Long.BYTES;
     private static final int MAX_PEAKS = (1 << (Long.SIZE - LogClock.TIME_BITS)) - 1;
 
@@ -41,35 +51,52 @@ public final class FeedChunk {
         byte[] bytes = range.length() == range.array().length ? range.array() : received.toByteArray();
         Frame frame = new Frame(bytes);
         check(frame.intact() && frame.size() == bytes.length && bytes.length >= HEADER_BYTES, "is damaged");
+        check(frame.format() == FORMAT, "is in an older format");
         check(0 <= frame.from() && frame.from() < frame.to(), "covers no offsets");
-        int entriesEnd = entriesEnd(bytes, bytes.length);
+        FeedChunk chunk = new FeedChunk(frame);
+        int trail = chunk.trailCount();
+        check(trail >= 0 && trail <= (chunk.peaksStart() - HEADER_BYTES) / Integer.BYTES, "has a damaged trail");
+        int entriesEnd = chunk.entriesEnd();
         check(entriesEnd >= HEADER_BYTES, "has a damaged clock");
-        long next = frame.from();
+        long lowest = frame.from();
         for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
             int size = StreamLayout.ENTRY.verifiedSize(bytes, entry);
             check(size >= 0 && size <= entriesEnd - entry, "has a damaged entry");
-            byte kind = StreamLayout.kind(bytes, entry);
-            check(kind >= StreamLayout.PUT && kind <= StreamLayout.COMPOSED, "has an entry of an unknown kind");
+            check(StreamLayout.isWellFormed(bytes, entry), "has an entry of an unknown kind");
             long offset = StreamLayout.offset(bytes, entry);
-            check(next <= offset && offset < frame.to(), "has an entry out of order");
-            next = offset + 1;
+            check(lowest <= offset && offset < frame.to(), "has an entry out of order");
+            lowest = offset;
             entry += size;
         }
-        return new FeedChunk(frame);
+        return chunk;
     }
 
-    static int peakBytes(LogClock clock) {
+    /** The size of the trail and the peaks. */
+    static int trailerBytes(int trailCount, LogClock clock) {
         Preconditions.checkState(clock.peaks().size() <= MAX_PEAKS, "A broker's clock keeps running backward");
-        return clock.peaks().size() * PEAK_BYTES;
+        return trailCount * Integer.BYTES + clock.peaks().size() * PEAK_BYTES;
     }
 
-    /** Fills in the header and the peaks, for which the array has left room. */
-    static FeedChunk stamp(byte[] bytes, int size, long from, StreamState end) {
+    /** Fills in the header and what follows the entries, for which the array has left room. */
+    static FeedChunk stamp(byte[] bytes, int entriesEnd, long from, int previous, int[] trail, StreamState end) {
+        LogClock clock = end.clock();
         LittleEndian.putInt(bytes, EPOCH_AT, end.epoch());
-        putClock(bytes, size, end.clock());
+        LittleEndian.putLong(bytes, CLOCK_AT, (long) clock.peaks().size() << LogClock.TIME_BITS | clock.latestMs());
         LittleEndian.putLong(bytes, TRIM_AT, end.trim());
         LittleEndian.putLong(bytes, COMPLETE_AT, end.completeAt());
-        return new FeedChunk(Frame.stamp(bytes, size, from, end.position()));
+        LittleEndian.putInt(bytes, PREVIOUS_AT, previous);
+        LittleEndian.putInt(bytes, TRAIL_COUNT_AT, trail.length);
+        int at = entriesEnd;
+        for (int fingerprint : trail) {
+            LittleEndian.putInt(bytes, at, fingerprint);
+            at += Integer.BYTES;
+        }
+        for (LogClock.Peak peak : clock.peaks()) {
+            LittleEndian.putLong(bytes, at, peak.end());
+            LittleEndian.putLong(bytes, at + Long.BYTES, peak.ms());
+            at += PEAK_BYTES;
+        }
+        return new FeedChunk(Frame.stamp(FORMAT, bytes, at, from, end.position()));
     }
 
     public ByteString encoded() {
@@ -95,14 +122,38 @@ public final class FeedChunk {
         return new StreamState(
                 to(),
                 LittleEndian.getInt(bytes, EPOCH_AT),
-                clock(bytes, frame.size()),
+                fingerprintBefore(to()),
+                clock(),
                 LittleEndian.getLong(bytes, TRIM_AT),
                 LittleEndian.getLong(bytes, COMPLETE_AT));
     }
 
+    /** Of the record before a position from {@link #from} to {@link #to}, if the chunk knows it. */
+    int fingerprintBefore(long position) {
+        if (position > trailFrom()) {
+            return LittleEndian.getInt(bytes(), entriesEnd() + (int) (position - 1 - trailFrom()) * Integer.BYTES);
+        }
+        return position == from() && frame.format() == FORMAT
+                ? LittleEndian.getInt(bytes(), PREVIOUS_AT)
+                : StreamState.NO_FINGERPRINT;
+    }
+
+    /** The offset of the trail's first record. */
+    long trailFrom() {
+        return to() - trailCount();
+    }
+
     public List<StreamEntry> entries() {
+        return entries(EnumSet.allOf(Kind.class));
+    }
+
+    public List<StreamEntry> entries(Set<Kind> kinds) {
         List<StreamEntry> entries = new ArrayList<>();
-        visit((start, _) -> entries.add(StreamLayout.read(bytes(), start)));
+        visit((start, _) -> {
+            if (kinds.contains(StreamLayout.kind(bytes(), start))) {
+                entries.add(StreamLayout.read(bytes(), start));
+            }
+        });
         return entries;
     }
 
@@ -112,34 +163,33 @@ public final class FeedChunk {
 
     void visit(EntryVisitor visitor) {
         byte[] bytes = bytes();
-        int entriesEnd = entriesEnd(bytes, frame.size());
-        for (int entry = HEADER_BYTES; entry < entriesEnd; ) {
+        int entriesEnd = entriesEnd();
+        for (int entry = frame.format() == FORMAT ? HEADER_BYTES : PREVIOUS_AT; entry < entriesEnd; ) {
             int size = StreamLayout.ENTRY.statedSize(bytes, entry, entriesEnd - entry);
             visitor.visit(entry, size);
             entry += size;
         }
     }
 
-    private static void putClock(byte[] bytes, int size, LogClock clock) {
-        LittleEndian.putLong(bytes, CLOCK_AT, (long) clock.peaks().size() << LogClock.TIME_BITS | clock.latestMs());
-        int at = entriesEnd(bytes, size);
-        for (LogClock.Peak peak : clock.peaks()) {
-            LittleEndian.putLong(bytes, at, peak.end());
-            LittleEndian.putLong(bytes, at + Long.BYTES, peak.ms());
-            at += PEAK_BYTES;
-        }
-    }
-
-    private static LogClock clock(byte[] bytes, int size) {
+    private LogClock clock() {
+        byte[] bytes = bytes();
         ImmutableList.Builder<LogClock.Peak> peaks = ImmutableList.builder();
-        for (int at = entriesEnd(bytes, size); at < size; at += PEAK_BYTES) {
+        for (int at = peaksStart(); at < frame.size(); at += PEAK_BYTES) {
             peaks.add(new LogClock.Peak(LittleEndian.getLong(bytes, at), LittleEndian.getLong(bytes, at + Long.BYTES)));
         }
         return new LogClock(LittleEndian.getLong(bytes, CLOCK_AT) & LogClock.MAX_MS, peaks.build());
     }
 
-    private static int entriesEnd(byte[] bytes, int size) {
-        return size - (int) (LittleEndian.getLong(bytes, CLOCK_AT) >>> LogClock.TIME_BITS) * PEAK_BYTES;
+    private int trailCount() {
+        return frame.format() == FORMAT ? LittleEndian.getInt(bytes(), TRAIL_COUNT_AT) : 0;
+    }
+
+    private int entriesEnd() {
+        return peaksStart() - trailCount() * Integer.BYTES;
+    }
+
+    private int peaksStart() {
+        return frame.size() - (int) (LittleEndian.getLong(bytes(), CLOCK_AT) >>> LogClock.TIME_BITS) * PEAK_BYTES;
     }
 
     private static void check(boolean holds, String otherwise) {

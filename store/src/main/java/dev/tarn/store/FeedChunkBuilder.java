@@ -1,6 +1,8 @@
 package dev.tarn.store;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static dev.tarn.store.StreamState.NO_EPOCH;
+import static dev.tarn.store.StreamState.NO_FINGERPRINT;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
@@ -9,20 +11,28 @@ import java.util.Arrays;
 /** Builds one {@link FeedChunk} from entries in offset order. */
 public final class FeedChunkBuilder {
     private long from;
+    private int previous;
     private byte[] bytes = new byte[FeedChunk.HEADER_BYTES];
     private int size = FeedChunk.HEADER_BYTES;
-    private long nextOffset;
+    private long lastOffset;
+    private int[] trail = new int[1];
+    private int trailCount;
+    private long trailEnd;
 
     public FeedChunkBuilder(long from) {
-        this.from = from;
-        this.nextOffset = from;
+        restart(from, NO_FINGERPRINT);
+    }
+
+    /** For the chunk that continues a store. */
+    public FeedChunkBuilder(StreamState start) {
+        restart(start.position(), start.fingerprint());
     }
 
     /** Makes room for so many more bytes of entries, which spares growing step by step. */
     public void expect(int entryBytes) {
         int needed = Math.addExact(size, entryBytes);
         if (needed > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, Math.max(needed, Math.min(bytes.length * 2, needed + (1 << 20))));
         }
     }
 
@@ -38,12 +48,19 @@ public final class FeedChunkBuilder {
         return this;
     }
 
-    /** The entry that was added when the chunk had this {@link #size}. */
-    public StreamEntry entryAt(int start) {
-        return StreamLayout.read(bytes, start);
+    /** Notes the next record of the log, whether or not it has entries. */
+    public void addFingerprint(long offset, int fingerprint) {
+        if (offset != trailEnd) {
+            trailCount = 0;
+        }
+        if (trailCount == trail.length) {
+            trail = Arrays.copyOf(trail, 2 * trailCount);
+        }
+        trail[trailCount++] = fingerprint;
+        trailEnd = offset + 1;
     }
 
-    /** The size in bytes of the chunk so far. */
+    /** The size in bytes of the header and the entries so far. */
     public int size() {
         return size;
     }
@@ -54,22 +71,36 @@ public final class FeedChunkBuilder {
      * @param epoch the log epoch of the last record below {@code to}
      */
     public FeedChunk finish(long to, int epoch, LogClock clock) {
-        return finish(new StreamState(to, epoch, clock, 0, 0));
+        return finish(new StreamState(to, epoch, NO_FINGERPRINT, clock, 0, 0));
+    }
+
+    /**
+     * Ends a chunk that was made from another store.
+     *
+     * @param completeAt that store's position, since the chunk may leave out what was replaced before it
+     */
+    public FeedChunk finishDerived(long to, long completeAt) {
+        return finish(new StreamState(to, NO_EPOCH, NO_FINGERPRINT, LogClock.at(0), 0, completeAt));
     }
 
     FeedChunk finish(StreamState end) {
         long to = end.position();
-        Preconditions.checkArgument(to > from && to >= nextOffset, "A chunk from %s can't end at %s", from, to);
-        int peakBytes = FeedChunk.peakBytes(end.clock());
-        expect(peakBytes);
-        return FeedChunk.stamp(bytes, size + peakBytes, from, end);
+        Preconditions.checkArgument(to > from && to > lastOffset, "A chunk from %s can't end at %s", from, to);
+        if (trailEnd != to) {
+            addFingerprint(to - 1, end.fingerprint());
+        }
+        expect(FeedChunk.trailerBytes(trailCount, end.clock()));
+        return FeedChunk.stamp(bytes, size, from, previous, Arrays.copyOf(trail, trailCount), end);
     }
 
     /** Starts another chunk in the same array, which spoils the last one. */
-    void restart(long offset) {
+    void restart(long offset, int previousFingerprint) {
         from = offset;
-        nextOffset = offset;
+        previous = previousFingerprint;
+        lastOffset = offset;
         size = FeedChunk.HEADER_BYTES;
+        trailCount = 0;
+        trailEnd = offset;
     }
 
     /** Adds an encoded entry, with the checksum that it has had since the leader made it. */
@@ -79,8 +110,8 @@ public final class FeedChunkBuilder {
     }
 
     private int reserve(long offset, int entrySize) {
-        Preconditions.checkArgument(offset >= nextOffset, "The entry at offset %s is out of order", offset);
-        nextOffset = offset + 1;
+        Preconditions.checkArgument(offset >= lastOffset, "The entry at offset %s is out of order", offset);
+        lastOffset = offset;
         expect(entrySize);
         int start = size;
         size += entrySize;

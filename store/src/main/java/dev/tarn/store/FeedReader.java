@@ -5,6 +5,7 @@ import java.util.List;
 /** Makes one feed chunk out of stored ones. It may start anywhere, and ends where a stored chunk does. */
 final class FeedReader {
     private final FeedChunkBuilder chunk;
+    private final long from;
     private final long firstWanted;
     private final int maxBytes;
     private StreamState end;
@@ -12,6 +13,7 @@ final class FeedReader {
 
     private FeedReader(long from, long trim, int maxBytes) {
         this.chunk = new FeedChunkBuilder(from);
+        this.from = from;
         this.firstWanted = Math.max(from, trim);
         this.maxBytes = Math.max(1, maxBytes);
         this.end = StreamState.START.trimmedTo(trim);
@@ -50,6 +52,12 @@ final class FeedReader {
 
     private void add(FeedChunk stored) {
         byte[] bytes = stored.bytes();
+        if (stored.from() <= from) {
+            chunk.restart(from, stored.fingerprintBefore(from));
+        }
+        for (long offset = Math.max(from, stored.trailFrom()); offset < stored.to(); offset++) {
+            chunk.addFingerprint(offset, stored.fingerprintBefore(offset + 1));
+        }
         chunk.expect(stored.frame().size());
         stored.visit((start, size) -> {
             if (StreamLayout.offset(bytes, start) >= firstWanted) {

@@ -11,7 +11,9 @@ import dev.tarn.protocol.batch.LittleEndian;
 record Frame(byte[] bytes) {
     static final int HEADER_BYTES = 32;
 
-    private static final int FORMAT = 1;
+    /** Bases have kept it. Feed chunks have the newest. */
+    static final int FIRST_FORMAT = 1;
+
     private static final int FORMAT_AT = 4;
     private static final int SIZE_AT = 8;
     private static final int PAYLOAD_CRC_AT = 12;
@@ -20,17 +22,21 @@ record Frame(byte[] bytes) {
 
     /** Fills in the header, for which the array has left room. */
     static Frame stamp(byte[] bytes, int size, long from, long to) {
-        return stamp(bytes, size, payloadCrc(bytes, size), from, to);
+        return stamp(FIRST_FORMAT, bytes, size, from, to);
+    }
+
+    static Frame stamp(int format, byte[] bytes, int size, long from, long to) {
+        return stamp(format, bytes, size, payloadCrc(bytes, size), from, to);
     }
 
     /** The header alone, for a payload that lies elsewhere. */
     static Frame headerOf(ArrayRange payload, long from, long to) {
         int crc = Crc.of(payload.array(), payload.start(), payload.length());
-        return stamp(new byte[HEADER_BYTES], HEADER_BYTES + payload.length(), crc, from, to);
+        return stamp(FIRST_FORMAT, new byte[HEADER_BYTES], HEADER_BYTES + payload.length(), crc, from, to);
     }
 
-    private static Frame stamp(byte[] bytes, int size, int payloadCrc, long from, long to) {
-        LittleEndian.putInt(bytes, FORMAT_AT, FORMAT);
+    private static Frame stamp(int format, byte[] bytes, int size, int payloadCrc, long from, long to) {
+        LittleEndian.putInt(bytes, FORMAT_AT, format);
         LittleEndian.putInt(bytes, SIZE_AT, size);
         LittleEndian.putInt(bytes, PAYLOAD_CRC_AT, payloadCrc);
         LittleEndian.putLong(bytes, FROM_AT, from);
@@ -44,7 +50,7 @@ record Frame(byte[] bytes) {
         if (header.length < HEADER_BYTES || !Crc.matches(header, 0, HEADER_BYTES)) {
             return -1;
         }
-        Formats.refuseNewer("A store", LittleEndian.getInt(header, FORMAT_AT), FORMAT);
+        Formats.refuseNewer("A store", LittleEndian.getInt(header, FORMAT_AT), FeedChunk.FORMAT);
         int size = LittleEndian.getInt(header, SIZE_AT);
         return size >= HEADER_BYTES ? size : -1;
     }
@@ -54,6 +60,10 @@ record Frame(byte[] bytes) {
         return size >= 0
                 && size <= bytes.length
                 && LittleEndian.getInt(bytes, PAYLOAD_CRC_AT) == payloadCrc(bytes, size);
+    }
+
+    int format() {
+        return LittleEndian.getInt(bytes, FORMAT_AT);
     }
 
     int size() {

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,13 +41,18 @@ final class FrameFile {
 
     /** Takes in what is on disk, showing each frame with its position, and cuts off all from the first damaged one. */
     void recover(ObjLongConsumer<Frame> visitor) {
+        recover(_ -> true, visitor);
+    }
+
+    /** The same, but it also cuts off all from the first frame that is not wanted. */
+    void recover(Predicate<Frame> wanted, ObjLongConsumer<Frame> visitor) {
         long found = Disk.size(path);
         if (found == 0) {
             return;
         }
         try (FrameReader reader = new FrameReader(path, 0, found, _ -> {})) {
             for (Frame frame = reader.nextIfIntact();
-                    frame != null && frame.from() == to;
+                    frame != null && frame.from() == to && wanted.test(frame);
                     frame = reader.nextIfIntact()) {
                 visitor.accept(frame, size);
                 admit(frame);

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads keys of any partitions: a key's last stream entry at or above the cut, else its value in the base. One per
+ * Reads keys of any partitions: a key's delta or last stream entry at or above the cut, else its value in the bases. One per
  * thread, reused; it allocates only to grow.
  *
  * <p>{@link #clear}, {@link #add} each key, {@link #run}, then {@link #read} each. Every stage is a tight loop over all
@@ -24,8 +24,8 @@ public final class LookupBatch {
         FOUND,
         /** Never written, or deleted. */
         ABSENT,
-        /** The stream answered with a {@link StreamEntry.Kind#COMPOSED} entry. */
-        COMPOSED,
+        /** What the key reads as has to be worked out from its {@link LookupBatch#entry}. */
+        DELTA,
         CORRUPT,
         /** A store is closed, the base is not sealed, or the stream is trimmed past the cut. */
         CLOSED
@@ -140,21 +140,28 @@ public final class LookupBatch {
     }
 
     private void search() {
-        sortByFilter();
         try {
+            sortByTags();
             searchStream();
             searchBase();
             Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
             // One by one, to find out which keys it concerns.
+            streamKeys = count;
             for (int i = 0; i < count; i++) {
+                forStream[i] = i;
                 start(probes[i]);
             }
         }
     }
 
-    /** Without a branch. The later loops then each treat all their keys alike, which the processor can foresee. */
-    private void sortByFilter() {
+    /** The later loops then each treat all their keys alike, which the processor can foresee. */
+    private void sortByTags() {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += probes[i].touchStreamTags();
+        }
+        touched = sum;
         int inStream = 0;
         for (int i = 0; i < count; i++) {
             forStream[inStream] = i;
@@ -187,11 +194,7 @@ public final class LookupBatch {
             prefetcher.finish();
         }
         for (int i = 0; i < baseKeys; i++) {
-            if (care == Care.TRUSTING) {
-                probes[forBase[i]].startInBase();
-            } else {
-                probes[forBase[i]].startInBaseIfResident();
-            }
+            probes[forBase[i]].startInBase(care != Care.TRUSTING);
         }
     }
 
@@ -303,22 +306,22 @@ public final class LookupBatch {
         return streamOffset;
     }
 
-    /** A new batch that has located just this key, with the same care, in a base and not in the stream. */
-    public LookupBatch inBaseAlone(int key, @Nullable Base base) {
-        Probe probe = probes[key];
-        LookupBatch alone = new LookupBatch();
-        // No stream entry reaches this cut.
-        alone.add(
-                probe.keyBytes(), probe.keyStart, probe.keyLength, probe.hash(), probe.stream(), base, Long.MAX_VALUE);
-        alone.locate(care);
-        return alone;
+    /** A copy of the entry that has just been read for this key, from a stream store or as a checkpoint's delta. */
+    public StreamEntry entry(int key) {
+        Checkpoint checkpoint = probes[key].checkpoint();
+        return checkpoint == null ? StreamLayout.read(buffer, 0) : checkpoint.entry(probes[key].key(), value());
+    }
+
+    /** For a key that was read as CORRUPT: the base that is damaged, or null if a stream store is. */
+    public @Nullable Base damagedBase(int key) {
+        return probes[key].base();
     }
 
     public int count() {
         return count;
     }
 
-    /** How many keys the stream's filter let through. Only those can be at a stream entry. */
+    /** How many keys the stream's tags let through. Only those can be at a stream entry. */
     int streamKeys() {
         return streamKeys;
     }
@@ -332,19 +335,26 @@ public final class LookupBatch {
     }
 
     private static void start(Probe probe) {
-        try {
-            probe.start();
-            Mapping.raisePendingFault();
-        } catch (IllegalStateException _) {
-            probe.end(Stop.CLOSED);
-        } catch (InternalError _) {
-            probe.end(Stop.CORRUPT);
+        while (true) {
+            try {
+                probe.start();
+                Mapping.raisePendingFault();
+                return;
+            } catch (IllegalStateException _) {
+                if (!probe.mayHaveMoved()) {
+                    probe.end(Stop.CLOSED);
+                    return;
+                }
+            } catch (InternalError _) {
+                probe.end(Stop.CORRUPT);
+                return;
+            }
         }
     }
 
     /** A mapping was closed. If it was a segment that compaction replaced, the entry is now elsewhere. */
     private static void retryIfMoved(Probe probe) {
-        if (probe.stop == Stop.STREAM_ENTRY) {
+        if (probe.mayHaveMoved()) {
             start(probe);
         } else {
             probe.end(Stop.CLOSED);
@@ -356,23 +366,22 @@ public final class LookupBatch {
         if (!fetch(probe, EntryLayout.BASE)) {
             return Result.CORRUPT;
         }
-        return accept(probe, EntryLayout.BASE) ? Result.FOUND : null;
-    }
-
-    /** Null if the entry is another key's, or below the cut. */
-    private @Nullable Result readStreamEntry(Probe probe) {
-        if (!fetch(probe, StreamLayout.ENTRY)) {
-            return Result.CORRUPT;
-        }
-        long offset = StreamLayout.offset(buffer, 0);
-        if (offset < probe.cut() || !accept(probe, StreamLayout.ENTRY)) {
+        if (!accept(probe, EntryLayout.BASE)) {
             return null;
         }
-        streamOffset = offset;
+        Checkpoint checkpoint = probe.checkpoint();
+        return checkpoint != null && checkpoint.isMarked(buffer, valueStart, valueLength) ? Result.DELTA : Result.FOUND;
+    }
+
+    private Result readStreamEntry(Probe probe) {
+        if (!fetch(probe, StreamLayout.ENTRY) || !accept(probe, StreamLayout.ENTRY)) {
+            return Result.CORRUPT;
+        }
+        streamOffset = StreamLayout.offset(buffer, 0);
         return switch (StreamLayout.kind(buffer, 0)) {
-            case StreamLayout.PUT -> Result.FOUND;
-            case StreamLayout.DELETE -> Result.ABSENT;
-            default -> Result.COMPOSED;
+            case PUT -> Result.FOUND;
+            case DELETE -> Result.ABSENT;
+            default -> Result.DELTA;
         };
     }
 

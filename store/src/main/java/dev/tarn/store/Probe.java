@@ -1,10 +1,14 @@
 package dev.tarn.store;
 
 import dev.tarn.protocol.batch.EntryLayout;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One key's walk through the indexes: the stream's, then the base's. It stops at each entry that may be the key's. */
+/**
+ * One key's walk through the indexes: those of the deltas and the stream, then the checkpoint's, then the pushed base's.
+ * It stops at each entry that may be the key's.
+ */
 final class Probe {
     enum Stop {
         STREAM_ENTRY,
@@ -31,8 +35,11 @@ final class Probe {
     private byte @Nullable [] keyBytes;
     private long hash;
     private @Nullable Source source;
-    private @Nullable StreamIndex index;
     private @Nullable Mapping mapping;
+    private long indexHash;
+    /** Of the base that the walk is in. */
+    private @Nullable SealedBase base;
+
     private long slot;
 
     void set(byte[] keyBytes, int keyStart, int keyLength, long hash, Source source) {
@@ -47,7 +54,7 @@ final class Probe {
     void release() {
         keyBytes = null;
         source = null;
-        index = null;
+        base = null;
         mapping = null;
     }
 
@@ -59,8 +66,22 @@ final class Probe {
         return hash;
     }
 
-    StreamStore stream() {
-        return source().stream;
+    byte[] key() {
+        return Arrays.copyOfRange(keyBytes(), keyStart, keyStart + keyLength);
+    }
+
+    /** Null unless the walk is in a checkpoint. */
+    @Nullable
+    @SuppressWarnings("ReferenceEquality")
+    Checkpoint checkpoint() {
+        return base != null && base == source().first ? source().checkpoint : null;
+    }
+
+    /** Null unless the walk is in a checkpoint or a pushed base. */
+    @Nullable
+    Base base() {
+        Checkpoint checkpoint = checkpoint();
+        return base == null ? null : checkpoint != null ? checkpoint.rows() : source().pushed;
     }
 
     long cut() {
@@ -76,20 +97,33 @@ final class Probe {
         return Objects.requireNonNull(mapping);
     }
 
-    /** 1 if the stream may have the key, else 0. */
-    int streamHint() {
-        return source().index.filterBit(hash);
+    /** The first step of a walk. It pulls the key's tags in the stream's index into the cache. */
+    long touchStreamTags() {
+        Source from = source();
+        indexHash = from.indexHash(keyBytes(), keyStart, keyLength);
+        return from.index.touchTags(indexHash);
     }
 
-    /** Pulls the key's first stream slot into the cache. */
+    /** 1 if the stream or the deltas may have the key, else 0. */
+    int streamHint() {
+        Source from = source();
+        slot = from.index.candidate(indexHash, (int) hash);
+        return slot != StreamIndex.NONE || from.deltas != null ? 1 : 0;
+    }
+
+    /** Pulls the key's likely slot in the stream's index into the cache. */
     long touchStreamSlot() {
-        return source().index.touch(hash);
+        return source().index.touchSlot((int) Math.max(0, slot));
     }
 
     void prefetchBaseSlot(Prefetcher prefetcher) {
-        SealedBase base = source().base;
-        if (base != null) {
-            prefetcher.addEnds(base.index(), base.slotPosition(base.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
+        prefetchSlot(source().first, prefetcher);
+        prefetchSlot(source().second, prefetcher);
+    }
+
+    private void prefetchSlot(@Nullable SealedBase in, Prefetcher prefetcher) {
+        if (in != null) {
+            prefetcher.addEnds(in.index(), in.slotPosition(in.slots().home(hash)), BaseSlots.SLOT_BYTES * 2);
         }
     }
 
@@ -107,41 +141,33 @@ final class Probe {
 
     /** Walks from the start, on the stream's current index. */
     void start() {
-        StreamIndex current = source().stream.table().index();
-        if (current.filterBit(hash) == 0 || !searchStream(current, current.home(hash))) {
-            startInBase();
+        indexHash = source().indexHash(keyBytes(), keyStart, keyLength);
+        if (!searchStream(source().stream.table().index())) {
+            startInBase(false);
         }
     }
 
     /** The first half of a walk. If false, {@link #startInBase} must follow. */
     boolean startInStream() {
-        StreamIndex known = source().index;
-        return searchStream(known, known.home(hash));
+        return searchStream(source().index);
     }
 
-    /** The second half, for a key that the stream has been found not to have. */
-    void startInBase() {
-        SealedBase base = source().base;
-        if (!source().isReadable()) {
-            end(Stop.CLOSED);
-        } else if (base == null) {
-            end(Stop.ABSENT);
+    /**
+     * The second half, for a key that the stream has been found not to have.
+     *
+     * @param wary whether to end at COLD_INDEX rather than wait for the disk
+     */
+    void startInBase(boolean wary) {
+        if (source().isReadable()) {
+            enter(source().first, wary);
         } else {
-            searchBase(base, base.slots().home(hash));
+            end(Stop.CLOSED);
         }
     }
 
-    /** The same, but it ends at COLD_INDEX rather than wait for the disk. */
-    void startInBaseIfResident() {
-        SealedBase base = source().base;
-        if (base != null) {
-            mapping = base.index();
-            position = base.slotPosition(base.slots().home(hash));
-            end(Stop.COLD_INDEX);
-        }
-        if (base == null || isResident()) {
-            startInBase();
-        }
+    /** Whether a walk that met a closed index or mapping may get through if it starts again. */
+    boolean mayHaveMoved() {
+        return base == null && source().isReadable();
     }
 
     /** Whether the bytes at which the walk has stopped are in memory, if there are any. */
@@ -156,17 +182,10 @@ final class Probe {
                 : size;
     }
 
-    /** Goes on after an entry that was another key's, or below the cut. */
+    /** Goes on after a base's entry that was another key's. */
     void resume() {
-        if (stop == Stop.STREAM_ENTRY) {
-            StreamIndex index = Objects.requireNonNull(this.index);
-            if (!searchStream(index, index.next((int) slot))) {
-                startInBase();
-            }
-        } else {
-            SealedBase base = Objects.requireNonNull(source().base);
-            searchBase(base, base.slots().next(slot));
-        }
+        SealedBase in = Objects.requireNonNull(base);
+        searchBase(in, in.slots().next(slot), false);
     }
 
     /** Ends the walk without an entry. */
@@ -179,52 +198,83 @@ final class Probe {
         return Objects.requireNonNull(source);
     }
 
-    /** Whether the stream settles where the walk stops. */
-    private boolean searchStream(StreamIndex index, int from) {
-        int found = index.find(hash, from);
-        while (found != StreamIndex.NONE && index.offset(found) < cut()) {
-            found = index.find(hash, index.next(found));
+    /**
+     * Whether the stream settles where the walk stops. A put or a delete leaves its key's delta as it is, so the later
+     * of the two counts.
+     */
+    private boolean searchStream(StreamIndex index) {
+        base = null;
+        StreamStore deltas = source().deltas;
+        int found = index.find(indexHash, (int) hash);
+        long offset = found == StreamIndex.NONE ? -1 : index.offset(found);
+        if (deltas != null) {
+            StreamTable table = deltas.table();
+            StreamIndex ofDeltas = table.index();
+            int delta = ofDeltas.find(table.hasher.ofKey(keyBytes(), keyStart, keyLength), (int) hash);
+            if (delta != StreamIndex.NONE && ofDeltas.offset(delta) > offset) {
+                stopInStream(table, ofDeltas, delta);
+                return true;
+            }
         }
-        if (found == StreamIndex.NONE) {
+        if (offset < cut()) {
             return false;
         }
-        if (source().isReadable()) {
-            stopInStream(index, found);
-        } else {
-            end(Stop.CLOSED);
-        }
+        stopInStream(source().stream.table(), index, found);
         return true;
     }
 
-    private void stopInStream(StreamIndex index, int found) {
+    private void stopInStream(StreamTable table, StreamIndex index, int found) {
         long location = index.location(found);
-        Segment segment = source().stream.table().segment(location);
+        Segment segment = table.segment(location);
+        if (!source().isReadable()) {
+            end(Stop.CLOSED);
+            return;
+        }
         if (segment == null) {
             start(); // Compaction has just moved the entry.
             return;
         }
         stop = Stop.STREAM_ENTRY;
-        this.index = index;
-        slot = found;
         mapping = segment.mapping();
         fileBytes = segment.file.size();
         position = Segment.position(location);
-        size = (int) Math.min(index.size(found), fileBytes - position);
+        size = (int) Math.min(Math.max(index.size(found), StreamLayout.ENTRY.headerBytes()), fileBytes - position);
         if (size < StreamLayout.ENTRY.headerBytes()) {
             end(Stop.CORRUPT);
         }
     }
 
-    private void searchBase(SealedBase base, long from) {
-        slot = base.slots().find(hash, from);
-        if (slot < 0) {
-            end(slot == BaseSlots.NONE ? Stop.ABSENT : Stop.CORRUPT);
+    private void enter(@Nullable SealedBase next, boolean wary) {
+        base = next;
+        if (next == null) {
+            end(Stop.ABSENT);
             return;
         }
-        long place = base.slots().place(slot);
+        long home = next.slots().home(hash);
+        if (wary) {
+            mapping = next.index();
+            position = next.slotPosition(home);
+            end(Stop.COLD_INDEX);
+        }
+        if (!wary || isResident()) {
+            searchBase(next, home, wary);
+        }
+    }
+
+    private void searchBase(SealedBase in, long from, boolean wary) {
+        slot = in.slots().find(hash, from);
+        if (slot == BaseSlots.NONE) {
+            enter(checkpoint() == null ? null : source().second, wary);
+            return;
+        }
+        if (slot < 0) {
+            end(Stop.CORRUPT);
+            return;
+        }
+        long place = in.slots().place(slot);
         stop = Stop.BASE_ENTRY;
-        mapping = base.data();
-        fileBytes = base.data().memory().byteSize();
+        mapping = in.data();
+        fileBytes = in.data().memory().byteSize();
         position = BaseSlots.position(place);
         size = BaseSlots.size(place);
         if (size < EntryLayout.BASE.headerBytes() || position + size > fileBytes) {

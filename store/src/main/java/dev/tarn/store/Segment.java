@@ -1,36 +1,88 @@
 package dev.tarn.store;
 
+import dev.tarn.store.StreamEntry.Identity;
+import dev.tarn.store.StreamEntry.Kind;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A file of feed chunks. An entry's location is its segment's id in the high half, and its position in the low. */
+/** A file of feed chunks. An entry's location is its segment's id, above its position in the file. */
 final class Segment {
+    static final int POSITION_BITS = 27;
+    static final int MAX_ID = (1 << (StreamIndex.LOCATION_BITS - POSITION_BITS)) - 1;
+
     final int id;
     final long from;
     final FrameFile file;
-    /** The entries here that the index points to. Guarded by the store's lock. */
-    long liveBytes;
+
+    volatile Summary summary;
+    volatile long syncedBytes;
+    /** The size of its {@link SegmentHints}, or 0 if it has none. */
+    volatile long hintBytes;
+    /** The entries here that the index points to. Guarded by the table's lock. */
+    long indexedBytes;
 
     private @Nullable Mapping mapping;
 
-    Segment(int id, long from, FrameFile file) {
+    /**
+     * What is known of a segment without reading it.
+     *
+     * @param end where its last chunk leaves a store
+     * @param firstOffset of its entries, or the highest number if it has none
+     * @param kinds the {@linkplain StreamLayout#mask mask} of its entries' kinds
+     * @param unindexedBytes of the entries that have no identity
+     */
+    record Summary(StreamState end, long firstOffset, int kinds, long unindexedBytes) {
+        static final Summary EMPTY = new Summary(StreamState.START, Long.MAX_VALUE, 0, 0);
+
+        Summary then(FeedChunk chunk) {
+            long[] first = {firstOffset};
+            int[] mask = {kinds};
+            long[] unindexed = {unindexedBytes};
+            chunk.visit((start, size) -> {
+                Kind kind = StreamLayout.kind(chunk.bytes(), start);
+                first[0] = Math.min(first[0], StreamLayout.offset(chunk.bytes(), start));
+                mask[0] |= 1 << kind.code;
+                unindexed[0] += kind.identity == Identity.NONE ? size : 0;
+            });
+            return new Summary(end.then(chunk.end()), first[0], mask[0], unindexed[0]);
+        }
+    }
+
+    Segment(int id, long from, FrameFile file, Summary summary) {
         this.id = id;
         this.from = from;
         this.file = file;
+        this.summary = summary;
     }
 
     static int id(long location) {
-        return (int) (location >>> 32);
+        return (int) (location >>> POSITION_BITS);
     }
 
     static long position(long location) {
-        return location & 0xFFFFFFFFL;
+        return location & ((1L << POSITION_BITS) - 1);
     }
 
     long location(long position) {
-        return (long) id << 32 | position;
+        return (long) id << POSITION_BITS | position;
+    }
+
+    /** Entries without an identity count as live until compaction finds otherwise. */
+    long liveBytes() {
+        return indexedBytes + summary.unindexedBytes();
+    }
+
+    /** Shows each chunk with its position. The chunk is valid only during the call. */
+    void forEachChunk(ObjLongConsumer<FeedChunk> action) {
+        try (FrameReader reader = file.readNear(from)) {
+            while (reader.hasNext()) {
+                long position = reader.position();
+                action.accept(new FeedChunk(reader.next()), position);
+            }
+        }
     }
 
     /** Called once, before any reader can find a location here. */
@@ -48,9 +100,20 @@ final class Segment {
         }
     }
 
+    void deleteFiles() {
+        Disk.delete(SegmentHints.path(file.path()));
+        Disk.delete(file.path());
+    }
+
     /** What a segment's file name says. Of two files that start at the same offset, the higher serial counts. */
     record Name(long from, long serial) {
-        static final String PATTERN = "\\d{19}-\\d{10,18}\\.seg";
+        static final String SUFFIX = ".seg";
+
+        private static final String PATTERN = "\\d{19}-\\d{10,18}\\.seg";
+
+        static boolean fits(Path file) {
+            return file.getFileName().toString().matches(PATTERN);
+        }
 
         static Name of(Path file) {
             String[] parts = file.getFileName().toString().split("[-.]", -1);
@@ -58,7 +121,7 @@ final class Segment {
         }
 
         Path in(Path directory) {
-            return directory.resolve(String.format(Locale.ROOT, "%019d-%010d.seg", from, serial));
+            return directory.resolve(String.format(Locale.ROOT, "%019d-%010d", from, serial) + SUFFIX);
         }
     }
 }

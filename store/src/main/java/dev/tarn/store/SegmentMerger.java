@@ -1,26 +1,23 @@
 package dev.tarn.store;
 
 import dev.tarn.protocol.runtime.Pause;
-import java.util.ArrayList;
+import dev.tarn.store.StreamEntry.Kind;
 import java.util.List;
 
 /**
- * Copies the live entries of neighbouring segments into one file, in offset order. Its chunks end where chunks of the
- * source did, so their epochs and clocks stay exact.
+ * Copies the entries of neighbouring segments that some cut may still need into one file, in offset order. Its chunks
+ * end where chunks of the source did, so their epochs and clocks stay exact.
  */
 final class SegmentMerger {
-    /** Where in the new file a key's entry went. */
-    record Copy(long hash, long identity, int position) {}
-
     private static final int PAUSE_EVERY_BYTES = 128 << 10;
 
-    private final List<Copy> copies = new ArrayList<>();
     private final StreamTable table;
     private final FrameFile target;
     private final long trim;
     private final int chunkBytes;
     private final FeedChunkBuilder chunk;
-    private StreamState end;
+    private Segment.Summary summary = Segment.Summary.EMPTY;
+    private StreamState end = StreamState.START;
     private long completeAt;
     private int unpausedBytes;
 
@@ -30,37 +27,32 @@ final class SegmentMerger {
         this.trim = trim;
         this.chunkBytes = chunkBytes;
         this.chunk = new FeedChunkBuilder(target.to());
-        this.end = StreamState.START;
     }
 
-    List<Copy> merge(List<Segment> run) {
+    Segment.Summary merge(List<Segment> run) {
         for (Segment segment : run) {
-            try (FrameReader reader = segment.file.readNear(segment.from)) {
-                while (reader.hasNext()) {
-                    add(new FeedChunk(reader.next()));
-                }
+            if (segment.file.to() <= trim) {
+                end = end.then(segment.summary.end());
+            } else {
+                segment.forEachChunk((source, _) -> add(source));
             }
         }
         if (end.position() > target.to()) {
             flush();
         }
-        return copies;
+        return summary;
     }
 
     private void add(FeedChunk source) {
         byte[] bytes = source.bytes();
-        StreamIndex index = table.index();
         source.visit((start, size) -> {
             long offset = StreamLayout.offset(bytes, start);
             if (offset >= trim) {
-                long hash = StreamLayout.hash(bytes, start);
-                long identity = StreamIndex.identity(bytes, start);
-                long latest = index.offset(index.slotOf(hash, identity));
-                if (latest == offset) {
-                    copies.add(new Copy(hash, identity, Math.toIntExact(target.size() + chunk.size())));
-                    chunk.copy(bytes, start, size);
+                long successor = successor(bytes, start);
+                if (successor > offset) {
+                    completeAt = Math.max(completeAt, successor + 1);
                 } else {
-                    completeAt = Math.max(completeAt, latest + 1);
+                    chunk.copy(bytes, start, size);
                 }
             }
         });
@@ -75,9 +67,17 @@ final class SegmentMerger {
         }
     }
 
+    /** The offset of the last entry that would replace this one if it were later. An update yields to a put or delete. */
+    private long successor(byte[] bytes, int entry) {
+        return StreamLayout.kind(bytes, entry) == Kind.ID
+                ? -1
+                : table.offsetOf(table.hasher.ofEntry(bytes, entry), IndexHasher.check(bytes, entry));
+    }
+
     private void flush() {
-        StreamState marks = new StreamState(end.position(), end.epoch(), end.clock(), trim, completeAt);
-        target.append(chunk.finish(end.then(marks)).frame());
-        chunk.restart(end.position());
+        FeedChunk merged = chunk.finish(end.withMarks(trim, completeAt));
+        target.append(merged.frame());
+        summary = summary.then(merged);
+        chunk.restart(end.position(), end.fingerprint());
     }
 }

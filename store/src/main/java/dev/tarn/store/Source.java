@@ -1,27 +1,71 @@
 package dev.tarn.store;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One replica at one version, as a {@link LookupBatch} reads it. Make it after noting the stream's position. */
 public final class Source {
     final StreamStore stream;
     final StreamIndex index;
-    final @Nullable SealedBase base;
-    final long cut;
+    /** Null if there are none, as in any dataset that takes only puts and deletes. */
+    final @Nullable StreamStore deltas;
 
+    final @Nullable Checkpoint checkpoint;
+    final @Nullable Base pushed;
+    final long cut;
+    // The bases to search, in this order.
+    final @Nullable SealedBase first;
+    final @Nullable SealedBase second;
+
+    private final IndexHasher hasher;
+    private final boolean qualified;
+    private final long qualifier;
     private final boolean baseUnsealed;
 
     /** @param base null for a version without one */
     public Source(StreamStore stream, @Nullable Base base, long cut) {
+        this(stream, null, null, base, cut);
+    }
+
+    public Source(
+            StreamStore stream,
+            @Nullable StreamStore deltas,
+            @Nullable Checkpoint checkpoint,
+            @Nullable Base base,
+            long cut) {
+        this(stream, deltas, checkpoint, base, cut, OptionalLong.empty());
+    }
+
+    /** @param qualifier if present, it finds the entries that are indexed by their key and this */
+    Source(
+            StreamStore stream,
+            @Nullable StreamStore deltas,
+            @Nullable Checkpoint checkpoint,
+            @Nullable Base base,
+            long cut,
+            OptionalLong qualifier) {
         this.stream = stream;
-        this.index = stream.table().index();
-        this.base = base == null ? null : base.readable();
-        this.baseUnsealed = base != null && this.base == null;
+        this.deltas = deltas == null || deltas.keys() == 0 ? null : deltas;
+        this.checkpoint = checkpoint;
         this.cut = cut;
+        this.qualifier = qualifier.orElse(0);
+        qualified = qualifier.isPresent();
+        pushed = base;
+        index = stream.table().index();
+        hasher = stream.table().hasher;
+        SealedBase rows = base == null ? null : base.readable();
+        first = checkpoint == null ? rows : checkpoint.rows().readable();
+        second = checkpoint == null ? null : rows;
+        baseUnsealed = (base != null && rows == null) || (checkpoint != null && first == null);
+    }
+
+    long indexHash(byte[] bytes, int start, int length) {
+        long hash = hasher.ofKey(bytes, start, length);
+        return qualified ? hasher.qualified(hash, qualifier) : hash;
     }
 
     /** Ask after searching the stream's index, since a trim during the search may have removed the key. */
     boolean isReadable() {
-        return stream.covers(cut) && !baseUnsealed;
+        return stream.covers(cut) && !baseUnsealed && (deltas == null || deltas.covers(0));
     }
 }

@@ -1,16 +1,39 @@
 package dev.tarn.store;
 
-import dev.tarn.protocol.batch.EntryLayout;
-
-/** A key's write at an offset of the stream log. A delete has an empty value. */
+/** What a store holds for a key at an offset of the stream log. {@link StoredWrites} reads and makes the values. */
 public record StreamEntry(byte[] key, long offset, Kind kind, byte[] value) {
-    /** A composed value holds a whole put and the fields set since, so it may be larger than any write. */
-    public static final int MAX_VALUE_BYTES = EntryLayout.STREAM.maxValueBytes();
-
     public enum Kind {
-        PUT,
-        DELETE,
-        /** The value is opaque to the store; the server derives the answer from it. */
-        COMPOSED
+        /** The value is the row. */
+        PUT(0, Identity.KEY),
+        /** The value is empty. */
+        DELETE(1, Identity.KEY),
+        /** The value is {@code expiresAtMs:8}, then the row. */
+        EXPIRING_PUT(3, Identity.KEY),
+        /** The value is {@code shape:8}, then a StoredWrite. It replaces the key's last set of the same fields. */
+        SET(4, Identity.QUALIFIED_KEY),
+        /** The value is a StoredWrite. Only a later put or delete replaces it. */
+        UPDATE(5, Identity.NONE),
+        /** The value is {@code appendTimeMs:8}, then a write's id. It comes before that write's own entry, if any. */
+        ID(6, Identity.NONE),
+        /** In a store of deltas. The value is a Delta. */
+        DELTA(7, Identity.KEY),
+        /** In a store of deltas. The value is {@code number:8}, then the bytes. */
+        PART(8, Identity.QUALIFIED_KEY);
+
+        final byte code;
+        final Identity identity;
+
+        Kind(int code, Identity identity) {
+            this.code = (byte) code;
+            this.identity = identity;
+        }
+    }
+
+    /** What an entry is indexed by. Of entries with the same identity, only the last counts. */
+    enum Identity {
+        KEY,
+        /** The key, and the value's first eight bytes. */
+        QUALIFIED_KEY,
+        NONE
     }
 }

@@ -1,174 +1,256 @@
 package dev.tarn.store;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tarn.protocol.batch.EntryLayout;
-import java.lang.invoke.MethodHandles;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One generation of the hash table that finds each key's last stream entry. One thread at a time changes it, and any
- * read it without a lock. A slot is never freed; the table is replaced instead, and a reader that still holds the old
- * one sees the store as it was when it took it.
+ * One generation of the hash table, off the heap, that finds each key's last entry. One thread at a time changes it, and
+ * any read it without a lock. A slot is never freed; the table is replaced instead. A reader that still holds the old
+ * one either sees the store as it was, or gets an IllegalStateException.
  *
- * <p>A slot is four words: the key's hash (0 if empty), a second hash beside the entry's size, the entry's offset, and
- * its location. Writers tell keys apart by the 101 bits of both hashes, so an overwrite never reads the disk. Readers
- * compare the key itself. The location is written last and alone decides what is read: a reader may see a newer size
- * or offset with it, never an older.
+ * <p>As in a Swiss table, each slot has a tag byte, and a search compares a group of eight at once. So most keys that
+ * aren't here are settled without a slot. A slot is three words: {@code hash:64}, {@code offset:48 sizeLow:16} and
+ * {@code location:47 sizeHigh:10 check:7}. Keys are told apart by the 79 bits of hash, tag and check, so an overwrite
+ * never reads the disk. A reader that takes the offset and then the location gets an entry at least that new. The size
+ * is a hint while the slot changes.
  */
-final class StreamIndex {
+final class StreamIndex implements AutoCloseable {
     static final int NONE = -1;
+    static final int LOCATION_BITS = 47;
 
-    private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final Hasher64 SECOND_HASH = Hashing.komihash5_0();
-    private static final int IDENTITY = 1;
-    private static final int OFFSET = 2;
-    private static final int LOCATION = 3;
-    private static final int SLOT_WORDS = 4;
-    private static final long SIZE_MASK = (1 << 26) - 1;
-    private static final int MIN_SLOTS = 8;
-    private static final int MAX_SLOTS = 1 << 28;
-    static final int MAX_KEYS = MAX_SLOTS / 4 * 3;
+    private static final VarHandle WORD = JAVA_LONG.varHandle();
+    private static final int GROUP = Long.BYTES;
+    private static final int SLOT_BYTES = 3 * Long.BYTES;
+    private static final int OFFSET_AT = Long.BYTES;
+    private static final int PLACE_AT = 2 * Long.BYTES;
+    private static final int SIZE_LOW_BITS = 16;
+    private static final int CHECK_BITS = 7;
+    private static final int LOCATION_SHIFT = Long.SIZE - LOCATION_BITS;
+    private static final long ONES = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
-    private final long[] words;
-    /** Eight bits a slot, of which each key sets one. Most keys that aren't here are settled without a probe. */
-    private final long[] filter;
+    private static final double MAX_LOAD = 0.89;
+    /** Of a large table when it is made, so that a key takes under 32 bytes. A smaller one doubles. */
+    private static final double MIN_LOAD = 0.785;
 
-    private int keys;
+    private static final int LARGE_KEYS = 1 << 15;
+    /** Up to this size the collector frees it, since closing an arena involves every thread. */
+    private static final int COLLECTED_BYTES = 16 << 10;
+
+    private final int groups;
+    private final @Nullable Arena arena;
+    /** The tags, then the slots. */
+    private final MemorySegment memory;
+
+    private volatile int keys;
 
     StreamIndex(int capacity) {
-        int slots = MIN_SLOTS;
-        while (slots / 4 * 3 < capacity) {
-            slots *= 2;
-        }
-        words = new long[slots * SLOT_WORDS];
-        filter = new long[slots / Byte.SIZE];
+        this(groupsFor(capacity), 0);
     }
 
-    /** The second hash of an encoded entry's key. */
-    static long identity(byte[] bytes, int entry) {
-        int key = entry + StreamLayout.ENTRY.headerBytes();
-        return SECOND_HASH.hashBytesToLong(bytes, key, EntryLayout.keyLength(bytes, entry)) & ~SIZE_MASK;
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the index.
+    private StreamIndex(int groups, int keys) {
+        this.groups = groups;
+        this.keys = keys;
+        long bytes = (long) groups * GROUP * (1 + SLOT_BYTES);
+        arena = bytes > COLLECTED_BYTES ? Arenas.create() : null;
+        try {
+            memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Long.BYTES);
+        } catch (OutOfMemoryError e) {
+            close();
+            throw new TarnException(ErrorCode.UNAVAILABLE, "There is no memory for an index of " + bytes + " bytes", e);
+        }
+    }
+
+    private static int groupsFor(int capacity) {
+        double slots = capacity < LARGE_KEYS ? Math.min(2.0 * capacity, LARGE_KEYS / MIN_LOAD) : capacity / MIN_LOAD;
+        return Math.toIntExact((long) slots + GROUP) / GROUP;
     }
 
     int keys() {
         return keys;
     }
 
+    long bytes() {
+        return memory.byteSize();
+    }
+
     boolean hasRoomFor(int more) {
-        return keys + more <= words.length / SLOT_WORDS / 4 * 3;
+        return (long) keys + more <= MAX_LOAD * slots();
     }
 
-    /** A slot is named by the index of its first word. */
-    int home(long hash) {
-        return ((int) hash >>> 1) * SLOT_WORDS & (words.length - 1);
+    boolean isOversized() {
+        return groups > groupsFor(keys);
     }
 
-    int next(int slot) {
-        return (slot + SLOT_WORDS) & (words.length - 1);
+    /** Pulls the key's first tags into the cache. */
+    long touchTags(long hash) {
+        return tags(home(hash));
     }
 
-    /** 1 if the key may be here, else 0. */
-    int filterBit(long hash) {
-        return (int) ((long) WORD.getAcquire(filter, filterWord(hash)) >>> (hash >>> 32)) & 1;
-    }
-
-    /** Pulls the key's first slot into the cache. */
-    long touch(long hash) {
-        int slot = home(hash);
-        return words[slot] + words[slot + LOCATION];
-    }
-
-    /** The first slot from {@code start} on that may hold the key, or NONE. */
-    int find(long hash, int start) {
-        for (int slot = start; ; slot = next(slot)) {
-            long found = word(slot);
-            if (found == (hash | 1)) {
-                return slot;
+    /** The first slot that may hold the key, from the tags alone, or NONE. */
+    int candidate(long hash, int check) {
+        for (int group = home(hash); ; group = next(group)) {
+            long tags = tags(group);
+            long matches = zeroBytes(tags ^ tag(check) * ONES);
+            if (matches != 0 || zeroBytes(tags) != 0) {
+                return matches == 0 ? NONE : slot(group, matches);
             }
-            if (found == 0) {
+        }
+    }
+
+    long touchSlot(int slot) {
+        return word(slot, 0) + word(slot, PLACE_AT);
+    }
+
+    /** The key's slot, or NONE. */
+    int find(long hash, int check) {
+        for (int group = home(hash); ; group = next(group)) {
+            long tags = tags(group);
+            for (long matches = zeroBytes(tags ^ tag(check) * ONES); matches != 0; matches &= matches - 1) {
+                int slot = slot(group, matches);
+                if (word(slot, 0) == hash && bits(word(slot, PLACE_AT), CHECK_BITS) == checkBits(check)) {
+                    return slot;
+                }
+            }
+            if (zeroBytes(tags) != 0) {
                 return NONE;
             }
         }
     }
 
-    /** The key's slot, or NONE. */
-    int slotOf(long hash, long identity) {
-        int slot = find(hash, home(hash));
-        while (slot != NONE && (word(slot + IDENTITY) & ~SIZE_MASK) != identity) {
-            slot = find(hash, next(slot));
-        }
-        return slot;
-    }
-
-    /** The slot of an encoded entry's key, or NONE. */
-    int slotOf(byte[] bytes, int entry) {
-        return slotOf(StreamLayout.hash(bytes, entry), identity(bytes, entry));
-    }
-
-    int size(int slot) {
-        return (int) (word(slot + IDENTITY) & SIZE_MASK);
-    }
-
     long offset(int slot) {
-        return word(slot + OFFSET);
+        return word(slot, OFFSET_AT) >>> SIZE_LOW_BITS;
     }
 
     long location(int slot) {
-        return word(slot + LOCATION);
+        return word(slot, PLACE_AT) >>> LOCATION_SHIFT;
     }
 
-    void insert(long hash, long identity, int size, long offset, long location) {
-        int slot = home(hash);
-        while (words[slot] != 0) {
-            slot = next(slot);
-        }
-        update(slot, identity, size, offset, location);
-        WORD.setRelease(words, slot, hash | 1);
-        WORD.setRelease(filter, filterWord(hash), filter[filterWord(hash)] | 1L << (hash >>> 32));
-        keys++;
+    int size(int slot) {
+        long high = bits(word(slot, PLACE_AT), LOCATION_SHIFT) >>> CHECK_BITS;
+        return (int) (high << SIZE_LOW_BITS | bits(word(slot, OFFSET_AT), SIZE_LOW_BITS));
     }
 
-    void update(int slot, long identity, int size, long offset, long location) {
-        WORD.setRelease(words, slot + IDENTITY, identity | size);
-        WORD.setRelease(words, slot + OFFSET, offset);
-        move(slot, location);
+    void insert(long hash, int check, int size, long offset, long location) {
+        insert(hash, tag(check), offsetWord(offset, size), placeWord(location, size, checkBits(check)));
     }
 
-    void move(int slot, long location) {
-        WORD.setRelease(words, slot + LOCATION, location);
+    void update(int slot, int size, long offset, long location) {
+        setWord(slot, PLACE_AT, placeWord(location, size, bits(word(slot, PLACE_AT), CHECK_BITS)));
+        setWord(slot, OFFSET_AT, offsetWord(offset, size));
     }
 
-    /** The first slot in use from {@code start} on, in table order, or NONE. */
-    int usedFrom(int start) {
-        for (int slot = start; slot < words.length; slot += SLOT_WORDS) {
-            if (words[slot] != 0) {
-                return slot;
+    /** The first slot in use after this one, or NONE. Start with NONE. */
+    int usedAfter(int slot) {
+        for (int next = slot + 1; next < slots(); next++) {
+            if (memory.get(JAVA_BYTE, next) != 0) {
+                return next;
             }
         }
         return NONE;
     }
 
-    int usedAfter(int slot) {
-        return usedFrom(slot + SLOT_WORDS);
-    }
-
-    /** A new table with the entries from an offset on. */
-    StreamIndex copy(int capacity, long minOffset) {
+    /** A new table with the slots that are kept. */
+    StreamIndex copy(int capacity, IntPredicate kept) {
         StreamIndex copy = new StreamIndex(capacity);
-        for (int slot = usedFrom(0); slot != NONE; slot = usedAfter(slot)) {
-            if (offset(slot) >= minOffset) {
-                copy.insert(words[slot], words[slot + IDENTITY] & ~SIZE_MASK, size(slot), offset(slot), location(slot));
+        for (int slot = usedAfter(NONE); slot != NONE; slot = usedAfter(slot)) {
+            if (kept.test(slot)) {
+                long tag = Byte.toUnsignedLong(memory.get(JAVA_BYTE, slot));
+                copy.insert(word(slot, 0), tag, word(slot, OFFSET_AT), word(slot, PLACE_AT));
             }
         }
         return copy;
     }
 
-    private int filterWord(long hash) {
-        return (int) hash >>> 1 & (filter.length - 1);
+    StreamIndex copy() {
+        StreamIndex copy = new StreamIndex(groups, keys);
+        copy.memory.copyFrom(memory);
+        return copy;
     }
 
-    private long word(int index) {
-        return (long) WORD.getAcquire(words, index);
+    @Override
+    public void close() {
+        if (arena != null) {
+            arena.close();
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread changes it.
+    private void insert(long hash, long tag, long offsetWord, long placeWord) {
+        int group = home(hash);
+        while (zeroBytes(tags(group)) == 0) {
+            group = next(group);
+        }
+        long tags = tags(group);
+        int slot = slot(group, zeroBytes(tags));
+        setWord(slot, PLACE_AT, placeWord);
+        setWord(slot, OFFSET_AT, offsetWord);
+        setWord(slot, 0, hash);
+        WORD.setRelease(memory, (long) group * GROUP, tags | (tag << (slot % GROUP * Byte.SIZE)));
+        keys++;
+    }
+
+    private static long offsetWord(long offset, int size) {
+        return offset << SIZE_LOW_BITS | bits(size, SIZE_LOW_BITS);
+    }
+
+    private static long placeWord(long location, int size, long checkBits) {
+        return location << LOCATION_SHIFT | (long) (size >>> SIZE_LOW_BITS) << CHECK_BITS | checkBits;
+    }
+
+    /** Never 0, which marks a free slot. */
+    private static long tag(int check) {
+        return Math.max(1, bits(check, Byte.SIZE));
+    }
+
+    private static long checkBits(int check) {
+        return bits(check >>> Byte.SIZE, CHECK_BITS);
+    }
+
+    private static long bits(long word, int count) {
+        return word & ((1L << count) - 1);
+    }
+
+    /** The high bit of each byte that is 0. Bits above the lowest may be set wrongly. */
+    private static long zeroBytes(long word) {
+        return (word - ONES) & ~word & HIGH_BITS;
+    }
+
+    private static int slot(int group, long matches) {
+        return group * GROUP + (Long.numberOfTrailingZeros(matches) >>> 3);
+    }
+
+    private int slots() {
+        return groups * GROUP;
+    }
+
+    /** Rises with the hash, so that a copy reads and writes memory in order. */
+    private int home(long hash) {
+        return (int) Math.unsignedMultiplyHigh(hash, groups);
+    }
+
+    private int next(int group) {
+        return group + 1 == groups ? 0 : group + 1;
+    }
+
+    private long tags(int group) {
+        return (long) WORD.getAcquire(memory, (long) group * GROUP);
+    }
+
+    private long word(int slot, int at) {
+        return (long) WORD.getAcquire(memory, slots() + (long) slot * SLOT_BYTES + at);
+    }
+
+    private void setWord(int slot, int at, long value) {
+        WORD.setRelease(memory, slots() + (long) slot * SLOT_BYTES + at, value);
     }
 }

@@ -2,64 +2,83 @@ package dev.tarn.store;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.runtime.Pause;
+import dev.tarn.store.StreamEntry.Identity;
+import dev.tarn.store.StreamEntry.Kind;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's streamed writes, shared by all versions: feed chunks in offset-ordered segments, under an index in
- * memory. Nothing is synced as it is applied; after a crash the store reopens at some earlier position.
+ * Feed chunks in offset-ordered segments, under an index of each key's last entry. A replica has one for its streamed
+ * writes, shared by all versions, and one for the deltas that it derives for each version. Nothing is synced as it is
+ * applied; after a crash the store reopens at some earlier position.
  *
  * <p>One thread applies and trims, another may compact, and any read without a lock, through a {@link LookupBatch}. A
  * reader that sees a position sees every entry below it, and never sees a key go back. Damage is reported as CORRUPT; a
  * failed write or a closed store as UNAVAILABLE, and a failed write changes nothing.
  */
 public final class StreamStore implements AutoCloseable {
+    /** Also the most that is allowed. */
     public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
-
-    private static final int MAX_SEGMENT_BYTES = 1 << 30;
-    private static final int SCAN_BYTES = 1 << 20;
-    /** How many keys compaction moves while the writer waits. */
-    private static final int RELOCATIONS_AT_ONCE = 1024;
 
     private final StreamFiles files;
     private final CompactionPolicy policy;
     private final StreamTable table;
-    /** Taken before the table's lock. */
-    private final Object compactionLock = new Object();
+    private final Compactor compactor;
+    /** Set if this is a snapshot of that store. */
+    private final @Nullable StreamStore original;
+
+    /** Ahead of {@link #state} between {@link #store} and {@link #show}. Guarded by the table's lock. */
+    private StreamState stored;
 
     private volatile StreamState state;
     private volatile boolean closed;
-    private volatile long compactedBytes;
     /** The segment to append to. None after opening, since the recovered ones are mapped without room. */
     private @Nullable Segment tail;
 
-    private StreamStore(StreamFiles files, CompactionPolicy policy, StreamTable table) {
+    private StreamStore(
+            StreamFiles files,
+            CompactionPolicy policy,
+            StreamTable table,
+            StreamState state,
+            @Nullable StreamStore original) {
         this.files = files;
         this.policy = policy;
         this.table = table;
-        this.state = files.recover(table);
+        this.state = state;
+        this.original = original;
+        stored = state;
+        compactor = new Compactor(files, policy, table);
     }
 
     /**
-     * Creates a store, or reopens one at the end of its last intact chunk.
+     * Creates a store, or reopens one at the end of its last intact chunk. One in format 1 is rewritten first.
      *
      * @param segmentBytes the most that a segment grows to, unless one chunk is larger
      */
     public static StreamStore open(Path directory, int segmentBytes) {
-        Preconditions.checkArgument(segmentBytes > 0 && segmentBytes <= MAX_SEGMENT_BYTES, "Bad segment size");
-        StreamTable table = new StreamTable();
+        Format1Upgrade.runIfNeeded(directory, segmentBytes);
+        return openUpTo(directory, segmentBytes, Long.MAX_VALUE);
+    }
+
+    /** The same for a store that is derived from another. It is cut back to what rests on positions up to the limit. */
+    public static StreamStore openUpTo(Path directory, int segmentBytes, long limit) {
+        Preconditions.checkArgument(segmentBytes > 0 && segmentBytes <= DEFAULT_SEGMENT_BYTES, "Bad segment size");
+        StreamFiles files = new StreamFiles(directory);
+        StreamFiles.Recovered found = files.recover(limit);
+        StreamStore store =
+                new StreamStore(files, new CompactionPolicy(segmentBytes), found.table(), found.state(), null);
         try {
-            StreamStore store = new StreamStore(new StreamFiles(directory), new CompactionPolicy(segmentBytes), table);
-            store.trim(store.state.trim());
+            store.trim(found.state().trim());
             return store;
         } catch (RuntimeException e) {
-            table.segments().forEach(Segment::close);
+            store.close();
             throw e;
         }
     }
@@ -68,18 +87,28 @@ public final class StreamStore implements AutoCloseable {
         return state;
     }
 
+    /** {@link #store} and {@link #show} in one. */
+    public boolean apply(FeedChunk chunk) {
+        boolean taken = store(chunk);
+        show();
+        return taken;
+    }
+
     /**
-     * Stores a chunk and its position in one step. If the chunk's trim mark is past its end, the store jumps there.
+     * Stores a chunk and its position in one step. Look-ups may find its entries from now on. If the chunk's trim mark
+     * is past its end, the store jumps there.
      *
      * @return false if the chunk doesn't continue the position
+     * @throws TarnException CONFLICT if it continues the position, but after another record than this store's last
      */
-    public boolean apply(FeedChunk chunk) {
+    public boolean store(FeedChunk chunk) {
         synchronized (table) {
-            checkOpen();
-            if (chunk.from() != state.position()) {
+            checkWritable();
+            if (chunk.from() != stored.position()) {
                 return false;
             }
-            StreamState next = state.then(chunk.end());
+            checkHistory(chunk.fingerprintBefore(chunk.from()));
+            StreamState next = stored.then(chunk.end());
             if (next.trim() > next.position()) {
                 jump(next.trimmedTo(next.trim()));
             } else {
@@ -89,18 +118,27 @@ public final class StreamStore implements AutoCloseable {
         }
     }
 
+    /** Moves the {@link #state} to the end of what is stored, once all that is derived from that is in place. */
+    public void show() {
+        synchronized (table) {
+            state = stored;
+        }
+    }
+
     /**
      * Lets the entries below an offset go, and jumps there if the position is below it. The mark reaches the disk no
      * later than entries leave it, so a restart may show a lower one.
      */
     public void trim(long mark) {
         synchronized (table) {
-            checkOpen();
-            StreamState next = state.trimmedTo(mark);
-            if (next.position() > state.position()) {
+            checkWritable();
+            StreamState next = stored.trimmedTo(mark);
+            if (next.position() > stored.position()) {
                 jump(next);
+                state = stored;
             } else {
-                state = next;
+                stored = next;
+                state = state.trimmedTo(next.trim());
             }
         }
     }
@@ -124,86 +162,110 @@ public final class StreamStore implements AutoCloseable {
                 return FeedReader.read(segments, seen, from, maxBytes);
             } catch (TarnException e) {
                 boolean compactedMeanwhile = !table.segments().containsAll(segments);
-                if (!compactedMeanwhile && !closed) {
+                if (!compactedMeanwhile && !isClosed()) {
                     throw e;
                 }
             }
         }
     }
 
-    /** The key's last entry at or above the trim mark, if any. */
-    public @Nullable StreamEntry get(byte[] key) {
-        LookupBatch batch = new LookupBatch();
-        while (true) {
-            checkOpen();
-            batch.clear();
-            batch.add(key, 0, key.length, KeyHash.of(key), this, null, state.trim());
-            batch.locate();
-            LookupBatch.Result result = batch.read(0);
-            if (result == LookupBatch.Result.CORRUPT) {
-                throw Failures.damaged(files.directory());
+    /** Skips from an offset over the segments that have no entry of these kinds, at most to the position. */
+    public long nextWith(Set<Kind> kinds, long from) {
+        int mask = StreamLayout.mask(kinds);
+        return nextWhere(segment -> (segment.summary.kinds() & mask) != 0, from);
+    }
+
+    /** The offset of the key's last put, delete or delta, from the index alone, or -1. It may be a trimmed one. */
+    public long offsetOf(byte[] key) {
+        checkOpen();
+        return table.offsetOf(table.hasher.ofKey(key, 0, key.length), (int) KeyHash.of(key));
+    }
+
+    /** Those of a chunk's puts, deletes and deltas that are their key's last. */
+    public List<StreamEntry> lastEntries(FeedChunk chunk) {
+        List<StreamEntry> last = new ArrayList<>();
+        byte[] bytes = chunk.bytes();
+        chunk.visit((start, _) -> {
+            if (StreamLayout.kind(bytes, start).identity == Identity.KEY
+                    && offsetOf(StreamLayout.key(bytes, start)) == StreamLayout.offset(bytes, start)) {
+                last.add(StreamLayout.read(bytes, start));
             }
-            if (result != LookupBatch.Result.CLOSED) {
-                return batch.streamOffset() < 0 ? null : StreamLayout.read(batch.buffer(), 0);
-            }
-        }
+        });
+        return last;
     }
 
     /**
-     * Hands over each key's last entry at or above the trim mark, deletes too, in offset order. For an exact picture,
-     * apply nothing meanwhile.
+     * A store that reads as this one does now, whatever is applied or compacted later. It costs a copy of the index, and
+     * keeps files on the disk until it is closed.
      */
-    public void forEach(Consumer<StreamEntry> action) {
-        for (FeedChunk chunk = readFeed(0, SCAN_BYTES); chunk != null; chunk = readFeed(chunk.to(), SCAN_BYTES)) {
-            byte[] bytes = chunk.bytes();
-            StreamIndex index = table.index();
-            chunk.visit((start, _) -> {
-                int slot = index.slotOf(bytes, start);
-                if (slot != StreamIndex.NONE && index.offset(slot) == StreamLayout.offset(bytes, start)) {
-                    action.accept(StreamLayout.read(bytes, start));
-                }
-            });
+    public StreamStore snapshot() {
+        synchronized (table) {
+            checkWritable();
+            StreamStore snapshot = new StreamStore(files, policy, table.copy(), stored, this);
+            compactor.countSnapshots(1);
+            return snapshot;
         }
     }
 
     /** Whether {@link #compact} has work to do. Cheap. */
     public boolean needsCompaction() {
         synchronized (table) {
-            return !closed
-                    && (table.needsPurge(state.trim()) || !policy.choose(table).isEmpty());
+            long trim = stored.trim();
+            return !closed && (table.needsPurge(trim) || !compactor.choose(trim).isEmpty() || compactor.hasChores());
         }
     }
 
     /**
-     * Merges a few segments, writing at most about one segment, and syncs the result.
+     * Merges a few segments, writing at most about one, or else saves the index of one.
      *
-     * @return false if there was nothing worth merging
+     * @return false if there was nothing worth doing
      */
     public boolean compact() {
-        synchronized (compactionLock) {
+        synchronized (compactor) {
             long trim;
             List<Segment> run;
             synchronized (table) {
                 if (closed) {
                     return false;
                 }
-                trim = state.trim();
+                trim = stored.trim();
                 table.purge(trim);
-                run = policy.choose(table);
+                run = compactor.choose(trim);
+                tail = tail != null && run.contains(tail) ? null : tail;
             }
             if (run.isEmpty()) {
-                return false;
+                return compactor.doChores();
             }
-            merge(run, trim);
+            compactor.merge(run, trim);
             return true;
         }
     }
 
-    public long diskBytes() {
-        return table.diskBytes();
+    /** Makes all that is stored survive a power loss. */
+    public void sync() {
+        synchronized (compactor) {
+            checkWritable();
+            compactor.sync(table.segments());
+        }
     }
 
-    /** The size of each key's last entry, together. Trimmed entries count until the next compaction. */
+    public long diskBytes() {
+        return table.segments().stream()
+                .mapToLong(segment -> segment.file.size() + segment.hintBytes)
+                .sum();
+    }
+
+    /** The size of the index, which is off the heap. */
+    public long memoryBytes() {
+        return table.index().bytes();
+    }
+
+    /** How many entries the index has. Deletes count, and trimmed ones until the next compaction. */
+    public long keys() {
+        return table.index().keys();
+    }
+
+    /** The size of the entries that compaction is not known to be able to drop. */
     public long liveBytes() {
         synchronized (table) {
             return table.liveBytes();
@@ -212,19 +274,28 @@ public final class StreamStore implements AutoCloseable {
 
     /** What compaction has written since the store was opened. */
     public long compactedBytes() {
-        return compactedBytes;
+        return compactor.writtenBytes();
     }
 
-    /** Waits for a running compaction step. Look-ups that are under way end as CLOSED. */
+    /** Waits for a running compaction step. Look-ups that are under way end as CLOSED, those of its snapshots too. */
     @Override
     public void close() {
-        synchronized (compactionLock) {
+        synchronized (compactor) {
             synchronized (table) {
-                if (!closed) {
-                    closed = true;
-                    table.segments().forEach(Segment::close);
+                if (closed) {
+                    return;
+                }
+                closed = true;
+                if (original == null) {
+                    table.close();
+                    compactor.close();
+                    return;
                 }
             }
+        }
+        table.index().close();
+        synchronized (original.table) {
+            original.compactor.countSnapshots(-1);
         }
     }
 
@@ -240,16 +311,37 @@ public final class StreamStore implements AutoCloseable {
 
     /** Whether a look-up that has just been made could have missed nothing at or above the cut. */
     boolean covers(long cut) {
-        return !closed && state.trim() <= cut;
+        return !isClosed() && state.trim() <= cut;
+    }
+
+    long nextWhere(Predicate<Segment> wanted, long from) {
+        long position = state.position();
+        for (Segment segment : table.segments()) {
+            if (segment.file.to() > from && wanted.test(segment)) {
+                return Math.max(from, Math.min(position, segment.from));
+            }
+        }
+        return Math.max(from, position);
+    }
+
+    private void checkHistory(int fingerprint) {
+        if (fingerprint != stored.fingerprint()
+                && fingerprint != StreamState.NO_FINGERPRINT
+                && stored.fingerprint() != StreamState.NO_FINGERPRINT) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The feed has another record at offset " + (stored.position() - 1) + " than this replica applied");
+        }
     }
 
     private void jump(StreamState target) {
-        append(new FeedChunkBuilder(state.position()).finish(target));
+        append(new FeedChunkBuilder(stored).finish(target));
     }
 
     private void append(FeedChunk chunk) {
-        table.reserve(chunk);
         int size = chunk.frame().size();
+        Preconditions.checkArgument(size >>> Segment.POSITION_BITS == 0, "A chunk of %s bytes is too large", size);
+        table.reserve(chunk);
         long limit = policy.segmentBytes(table.liveBytes());
         Segment segment = tail;
         if (segment != null
@@ -260,16 +352,18 @@ public final class StreamStore implements AutoCloseable {
             segment = startSegment(chunk, Math.max(limit, size));
         }
         table.add(chunk, segment, segment.file.size() - size);
-        state = state.then(chunk.end());
+        stored = stored.then(chunk.end());
     }
 
     private Segment startSegment(FeedChunk chunk, long capacity) {
-        Segment segment = table.register(chunk.from(), new FrameFile(files.newSegment(chunk.from()), chunk.from()));
+        FrameFile file = new FrameFile(files.newSegment(chunk.from()), chunk.from());
+        Segment segment = table.register(chunk.from(), file, Segment.Summary.EMPTY);
         try {
             segment.file.append(chunk.frame());
             segment.map(capacity);
         } catch (TarnException e) {
-            abandon(segment);
+            table.unregister(segment);
+            segment.deleteFiles();
             throw e;
         }
         table.addLast(segment);
@@ -277,57 +371,18 @@ public final class StreamStore implements AutoCloseable {
         return segment;
     }
 
-    private void merge(List<Segment> run, long trim) {
-        long from = run.getFirst().from;
-        FrameFile draft = new FrameFile(files.draft(), from);
-        Path target = files.newSegment(from);
-        List<SegmentMerger.Copy> copies;
-        try {
-            copies = new SegmentMerger(table, draft, trim, policy.chunkBytes()).merge(run);
-            Disk.publish(draft.path(), target);
-        } catch (RuntimeException e) {
-            Disk.delete(draft.path());
-            Disk.delete(target);
-            throw e;
-        }
-        install(run, draft.movedTo(target), copies);
-    }
-
-    private void install(List<Segment> run, FrameFile file, List<SegmentMerger.Copy> copies) {
-        Segment merged;
-        synchronized (table) {
-            merged = table.register(run.getFirst().from, file);
-        }
-        try {
-            merged.map(file.size());
-        } catch (TarnException e) {
-            abandon(merged);
-            throw e;
-        }
-        for (List<SegmentMerger.Copy> some : Lists.partition(copies, RELOCATIONS_AT_ONCE)) {
-            synchronized (table) {
-                table.relocate(some, merged);
-            }
-            Pause.forReads();
-        }
-        synchronized (table) {
-            table.replace(run, merged);
-            compactedBytes += file.size();
-        }
-        run.forEach(Segment::close);
-        run.forEach(segment -> Disk.delete(segment.file.path()));
-    }
-
-    private void abandon(Segment segment) {
-        synchronized (table) {
-            table.unregister(segment);
-        }
-        Disk.delete(segment.file.path());
+    private boolean isClosed() {
+        return closed || (original != null && original.closed);
     }
 
     private void checkOpen() {
-        if (closed) {
+        if (isClosed()) {
             throw Failures.closed(files.directory());
         }
+    }
+
+    private void checkWritable() {
+        Preconditions.checkState(original == null, "A snapshot can only be read");
+        checkOpen();
     }
 }

@@ -1,27 +1,59 @@
 package dev.tarn.store;
 
+import static dev.tarn.store.StreamIndex.NONE;
+
 import com.google.common.collect.ImmutableList;
-import dev.tarn.protocol.Limits;
+import dev.tarn.store.StreamEntry.Identity;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stream store's segments, the index over them, and the count of their live bytes. Changes are made holding this
- * object's lock; {@link #index}, {@link #segment} and {@link #segments} need none.
+ * object's lock; {@link #index}, {@link #offsetOf}, {@link #segment} and {@link #segments} need none.
  */
 final class StreamTable {
-    private volatile StreamIndex index = new StreamIndex(0);
+    final IndexHasher hasher;
+
+    private volatile StreamIndex index;
     private volatile ImmutableList<Segment> segments = ImmutableList.of();
-    /** Holds a segment at its id modulo the length. Ids aren't reused, so a stale location finds nothing. */
+    /** Holds a segment at its id modulo the length. Ids come round only after a million, so a stale one finds nothing. */
     private volatile @Nullable Segment[] byId = new Segment[4];
 
     private int lastId;
-    private long liveBytes;
     private long purgedBelow;
+
+    StreamTable(IndexHasher hasher, StreamIndex index) {
+        this.hasher = hasher;
+        this.index = index;
+    }
+
+    /** A table that stays as this one is now. It has its own index, and shares the segments. */
+    StreamTable copy() {
+        StreamTable copy = new StreamTable(hasher, index.copy());
+        copy.segments = segments;
+        copy.byId = byId;
+        return copy;
+    }
 
     StreamIndex index() {
         return index;
+    }
+
+    /** The offset of the last entry with this identity, or -1. */
+    @SuppressWarnings("ReferenceEquality")
+    long offsetOf(long hash, int check) {
+        while (true) {
+            StreamIndex current = index;
+            try {
+                int slot = current.find(hash, check);
+                return slot == NONE ? -1 : current.offset(slot);
+            } catch (IllegalStateException replacedOrClosed) {
+                if (current == index) {
+                    throw Failures.unavailable("A stream store is closed");
+                }
+            }
+        }
     }
 
     /** In offset order, without gaps. */
@@ -39,15 +71,19 @@ final class StreamTable {
     }
 
     long liveBytes() {
-        return liveBytes;
+        long bytes = 0;
+        for (Segment segment : segments) {
+            bytes += segment.liveBytes();
+        }
+        return bytes;
     }
 
-    long diskBytes() {
+    long segmentBytes() {
         return segments.stream().mapToLong(segment -> segment.file.size()).sum();
     }
 
     /** Gives a file an id. It is not yet among the {@link #segments}. */
-    Segment register(long from, FrameFile file) {
+    Segment register(long from, FrameFile file, Segment.Summary summary) {
         @Nullable Segment[] table = new Segment[Math.max(byId.length, Integer.highestOneBit(segments.size() + 2) * 2)];
         int mask = table.length - 1;
         for (Segment known : byId) {
@@ -56,9 +92,9 @@ final class StreamTable {
             }
         }
         do {
-            lastId++;
+            lastId = (lastId + 1) & Segment.MAX_ID;
         } while (table[lastId & mask] != null);
-        Segment segment = new Segment(lastId, from, file);
+        Segment segment = new Segment(lastId, from, file, summary);
         table[lastId & mask] = segment;
         byId = table;
         return segment;
@@ -90,42 +126,57 @@ final class StreamTable {
     void reserve(FeedChunk chunk) {
         int[] entries = {0};
         chunk.visit((_, _) -> entries[0]++);
-        if (!index.hasRoomFor(entries[0])) {
-            Limits.check("The count of a partition's streamed keys", index.keys() + entries[0], StreamIndex.MAX_KEYS);
-            index = index.copy(index.keys() + entries[0], 0);
+        reserve(entries[0]);
+    }
+
+    void reserve(int keys) {
+        if (!index.hasRoomFor(keys)) {
+            replaceIndex(index.copy(Math.addExact(index.keys(), keys), _ -> true));
         }
     }
 
     /** Points the index to the entries of a chunk that lies at a position in a segment. */
     void add(FeedChunk chunk, Segment segment, long position) {
         byte[] bytes = chunk.bytes();
-        StreamIndex target = index;
+        segment.summary = segment.summary.then(chunk);
         chunk.visit((start, size) -> {
-            long hash = StreamLayout.hash(bytes, start);
-            long identity = StreamIndex.identity(bytes, start);
-            long offset = StreamLayout.offset(bytes, start);
-            long location = segment.location(position + start);
-            int slot = target.slotOf(hash, identity);
-            if (slot == StreamIndex.NONE) {
-                target.insert(hash, identity, size, offset, location);
-            } else {
-                release(slot);
-                target.update(slot, identity, size, offset, location);
+            if (StreamLayout.kind(bytes, start).identity != Identity.NONE) {
+                long offset = StreamLayout.offset(bytes, start);
+                put(
+                        hasher.ofEntry(bytes, start),
+                        IndexHasher.check(bytes, start),
+                        size,
+                        offset,
+                        segment,
+                        position + start);
             }
-            retain(segment, size);
         });
     }
 
-    /** Points the index to the copies in a merged segment, but for keys that have been written since. */
-    void relocate(List<SegmentMerger.Copy> copies, Segment merged) {
-        for (SegmentMerger.Copy copy : copies) {
-            int slot = index.slotOf(copy.hash(), copy.identity());
-            if (index.offset(slot) < merged.file.to()) {
-                release(slot);
-                index.move(slot, merged.location(copy.position()));
-                retain(merged, index.size(slot));
-            }
+    void put(long hash, int check, int size, long offset, Segment segment, long position) {
+        int slot = index.find(hash, check);
+        if (slot == NONE) {
+            index.insert(hash, check, size, offset, segment.location(position));
+        } else {
+            release(slot);
+            index.update(slot, size, offset, segment.location(position));
         }
+        segment.indexedBytes += size;
+    }
+
+    /** Points the index to the copies in a chunk of a merged segment, but for keys that have been written since. */
+    void relocate(FeedChunk chunk, Segment merged, long position) {
+        byte[] bytes = chunk.bytes();
+        chunk.visit((start, size) -> {
+            if (StreamLayout.kind(bytes, start).identity != Identity.NONE) {
+                long hash = hasher.ofEntry(bytes, start);
+                int check = IndexHasher.check(bytes, start);
+                long offset = StreamLayout.offset(bytes, start);
+                if (offsetOf(hash, check) == offset) {
+                    put(hash, check, size, offset, merged, position + start);
+                }
+            }
+        });
     }
 
     boolean needsPurge(long trim) {
@@ -137,26 +188,42 @@ final class StreamTable {
         if (!needsPurge(trim)) {
             return;
         }
+        StreamIndex old = index;
         int kept = 0;
-        for (int slot = index.usedFrom(0); slot != StreamIndex.NONE; slot = index.usedAfter(slot)) {
-            if (index.offset(slot) < trim) {
-                release(slot);
-            } else {
-                kept++;
-            }
+        for (int slot = old.usedAfter(NONE); slot != NONE; slot = old.usedAfter(slot)) {
+            kept += old.offset(slot) >= trim ? 1 : 0;
         }
-        if (kept < index.keys()) {
-            index = index.copy(kept, trim);
+        if (kept < old.keys()) {
+            replaceIndex(old.copy(kept, slot -> {
+                boolean trimmed = old.offset(slot) < trim;
+                if (trimmed) {
+                    release(slot);
+                }
+                return !trimmed;
+            }));
         }
         purgedBelow = trim;
     }
 
-    private void retain(Segment segment, int size) {
-        segment.liveBytes += size;
-        liveBytes += size;
+    /** Gives back the memory that opening has set aside in vain. */
+    void shrink() {
+        if (index.isOversized()) {
+            replaceIndex(index.copy(index.keys(), _ -> true));
+        }
+    }
+
+    void close() {
+        segments.forEach(Segment::close);
+        index.close();
+    }
+
+    private void replaceIndex(StreamIndex next) {
+        StreamIndex old = index;
+        index = next;
+        old.close();
     }
 
     private void release(int slot) {
-        retain(Objects.requireNonNull(segment(index.location(slot))), -index.size(slot));
+        Objects.requireNonNull(segment(index.location(slot))).indexedBytes -= index.size(slot);
     }
 }

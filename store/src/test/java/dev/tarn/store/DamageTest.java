@@ -90,7 +90,7 @@ class DamageTest {
                 assertRightOrCorrupt(answers, baseAnswers(keys, keys));
                 assertFails(ErrorCode.CORRUPT, () -> {
                     scrub(base);
-                    stream.forEach(_ -> {});
+                    Fixtures.lastEntries(stream);
                 });
             }
         }
@@ -142,8 +142,8 @@ class DamageTest {
         }
         assertFails(
                 ErrorCode.CORRUPT,
-                () -> FeedChunk.parse(
-                        copyFrom(Frame.stamp(chunk, chunk.length, 5, 6).bytes())));
+                () -> FeedChunk.parse(copyFrom(
+                        Frame.stamp(FeedChunk.FORMAT, chunk, chunk.length, 5, 6).bytes())));
     }
 
     private StreamStore filledStream() {

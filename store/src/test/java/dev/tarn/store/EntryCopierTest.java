@@ -74,7 +74,7 @@ class EntryCopierTest {
         applyPut(stream, 1, "streamed");
         stream.apply(new FeedChunkBuilder(2)
                 .add(new StreamEntry(key(2), 2, Kind.DELETE, new byte[0]))
-                .add(new StreamEntry(key(3), 3, Kind.COMPOSED, new byte[] {1}))
+                .add(new StreamEntry(key(3), 3, Kind.DELTA, new byte[] {1}))
                 .finish(4, 1, LogClock.at(4)));
 
         assertThat(copy(located(1), EntryCopier.NO_MARK))

@@ -18,6 +18,7 @@ import dev.tarn.store.StreamEntry.Kind;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -104,9 +105,18 @@ final class Fixtures {
         Result result = batch.read(key);
         return switch (result) {
             case FOUND -> new String(batch.value(), UTF_8);
-            case COMPOSED -> "composed " + new String(batch.value(), UTF_8);
+            case DELTA -> "delta " + new String(batch.value(), UTF_8);
             default -> result.name();
         };
+    }
+
+    /** Each key's last entry at or above the trim mark, from the whole feed. */
+    static List<StreamEntry> lastEntries(StreamStore store) {
+        List<StreamEntry> last = new ArrayList<>();
+        for (FeedChunk chunk = store.readFeed(0, 500); chunk != null; chunk = store.readFeed(chunk.to(), 500)) {
+            last.addAll(store.lastEntries(chunk));
+        }
+        return last;
     }
 
     static List<String> baseAnswers(int present, int keys) {

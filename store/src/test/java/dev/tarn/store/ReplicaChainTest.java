@@ -92,7 +92,7 @@ class ReplicaChainTest {
 
     private void write() {
         for (int count = random.nextInt(20); count > 0; count--) {
-            Kind kind = List.of(Kind.PUT, Kind.DELETE, Kind.COMPOSED).get(random.nextInt(3));
+            Kind kind = List.of(Kind.PUT, Kind.DELETE, Kind.DELTA).get(random.nextInt(3));
             String value = kind == Kind.DELETE ? "" : log.size() + "v".repeat(random.nextInt(80));
             byte[] key = key(random.nextInt(1 + random.nextInt(KEYS)));
             log.add(random.nextInt(8) == 0 ? null : new StreamEntry(key, log.size(), kind, value.getBytes(UTF_8)));
@@ -163,9 +163,9 @@ class ReplicaChainTest {
                     .isEqualTo(IntStream.range(0, KEYS)
                             .mapToObj(i -> answerFor(expected.get("key-" + i)))
                             .toList());
-            List<Long> live = new ArrayList<>();
-            store.forEach(entry -> live.add(entry.offset()));
-            assertThat(live)
+            assertThat(Fixtures.lastEntries(store).stream()
+                            .map(StreamEntry::offset)
+                            .toList())
                     .isEqualTo(lastEntries(state.trim(), state.position()).values().stream()
                             .map(StreamEntry::offset)
                             .sorted()
@@ -187,7 +187,7 @@ class ReplicaChainTest {
         if (entry == null || entry.kind() == Kind.DELETE) {
             return ABSENT;
         }
-        return (entry.kind() == Kind.COMPOSED ? "composed " : "") + new String(entry.value(), UTF_8);
+        return (entry.kind() == Kind.DELTA ? "delta " : "") + new String(entry.value(), UTF_8);
     }
 
     private static int epochBefore(long position) {

@@ -43,13 +43,14 @@ class StreamStoreTest {
                     .add(put(1, 5, "new"))
                     .add(new StreamEntry(key(2), 6, Kind.DELETE, new byte[0]))
                     .finish(9, 3, LogClock.at(1000)));
-            assertThat(stream.state()).isEqualTo(new StreamState(9, 3, LogClock.at(1000), 0, 0));
+            assertThat(stream.state()).isEqualTo(new StreamState(9, 3, 0, LogClock.at(1000), 0, 0));
             assertThat(read(stream, base, 5, 5)).containsExactly("base-0", "new", ABSENT, "base-3", ABSENT);
             assertThat(read(stream, null, 0, 4)).containsExactly("old", "new", ABSENT, ABSENT);
-            assertThat(stream.get(key(2)).offset()).isEqualTo(6);
+            assertThat(stream.offsetOf(key(2))).isEqualTo(6);
             stream.trim(5);
             assertThat(read(stream, base, 4, 4)).containsOnly(CLOSED);
-            assertThat(stream.get(key(0))).isNull();
+            assertThat(new Lookup(LookupBatch.Care.TRUSTING).last(stream, key(0), 5))
+                    .isNull();
         }
     }
 
@@ -68,7 +69,7 @@ class StreamStoreTest {
 
     @Test
     void keepsTheLargestValue() {
-        String large = "x".repeat(StreamEntry.MAX_VALUE_BYTES);
+        String large = "x".repeat(StreamLayout.ENTRY.maxValueBytes());
         try (StreamStore store = StreamStore.open(dir, 4096)) {
             applyPut(store, 0, large);
             applyPut(store, 1, "small");
@@ -145,7 +146,7 @@ class StreamStoreTest {
         bytes[4]++;
         Crc.stamp(bytes, 0, Frame.HEADER_BYTES);
         Files.write(file, bytes);
-        assertThatThrownBy(() -> StreamStore.open(dir, 4096)).hasMessageContaining("format 2");
+        assertThatThrownBy(() -> StreamStore.open(dir, 4096)).hasMessageContaining("format 3");
         assertThat(file).hasBinaryContent(bytes);
     }
 

@@ -24,9 +24,11 @@ import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.Checkpoint;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -60,7 +62,12 @@ public final class VersionScan {
 
     /** The rows that were pushed. */
     public void batch(Push push) {
-        forEachPartition(partition -> scanBatch(push, partition, Set.of()));
+        pushed(push).ifPresent(rows -> forEachPartition(partition -> scanBatch(rows, partition, Set.of())));
+    }
+
+    /** The push itself, or the one beneath it if it is a checkpoint. */
+    private Optional<Push> pushed(Push push) {
+        return push.hasOver() ? States.push(dataset, push.getOver()) : Optional.of(push);
     }
 
     /** The current version with its streamed writes. As in a batch-get, keys may stand at different positions. */
@@ -74,10 +81,17 @@ public final class VersionScan {
                     version.getCut(partition),
                     streamEnds.get(partition),
                     record -> addKey(record, streamed));
+            Optional<Push> push = States.push(dataset, version.getPushId());
+            push.filter(Push::hasOver)
+                    .ifPresent(checkpoint -> scanStored(checkpoint, partition, (_, key, _) -> {
+                        if (!Checkpoint.isPartKey(checkpoint.getId(), key)) {
+                            streamed.add(ByteString.copyFrom(key));
+                        }
+                    }));
             for (List<ByteString> keys : Iterables.partition(streamed, KEYS_PER_GET)) {
                 get(version, keys.stream().map(ByteString::toByteArray).toList());
             }
-            States.push(dataset, version.getPushId()).ifPresent(push -> scanBatch(push, partition, streamed));
+            push.flatMap(this::pushed).ifPresent(rows -> scanBatch(rows, partition, streamed));
         });
     }
 
@@ -121,6 +135,18 @@ public final class VersionScan {
     }
 
     private void scanBatch(Push push, int partition, Set<ByteString> except) {
+        scanStored(push, partition, (coding, key, value) -> {
+            if (!except.contains(ByteString.copyFrom(key)) && !codec.updates().isUnfinished(value, 0, value.length)) {
+                output.accept(codec, key, coding.decode(value));
+            }
+        });
+    }
+
+    private interface StoredOutput {
+        void accept(Coding coding, byte[] key, byte[] stored);
+    }
+
+    private void scanStored(Push push, int partition, StoredOutput stored) {
         Set<Long> attempts = Set.copyOf(push.getManifest().getAttemptsList());
         PartitionManifest manifest = push.getManifest().getPartitions(partition);
         AtomicReference<BlockTotals> totals = new AtomicReference<>(BlockTotals.NONE);
@@ -131,12 +157,7 @@ public final class VersionScan {
             coding.set(known);
             if (attempts.contains(block.attempt())) {
                 totals.accumulateAndGet(block.totals(), BlockTotals::plus);
-                block.forEach((key, value) -> {
-                    if (!except.contains(ByteString.copyFrom(key))
-                            && !codec.updates().isUnfinished(value, 0, value.length)) {
-                        output.accept(codec, key, known.decode(value));
-                    }
-                });
+                block.forEach((key, value) -> stored.accept(known, key, value));
             }
         });
         if (!BlockTotals.of(manifest).equals(totals.get())) {

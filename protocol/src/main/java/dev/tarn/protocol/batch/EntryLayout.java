@@ -13,7 +13,7 @@ public record EntryLayout(int headerBytes, int maxValueBytes) {
     /** A base's entries have no further header fields. */
     public static final EntryLayout BASE = new EntryLayout(10, Limits.VALUE_BYTES);
 
-    /** A stream store's entries have {@code kind:1 offset:8}. A composed value adds its fields to a whole one. */
+    /** A stream store's entries have {@code kind:1 offset:8}. An update's is larger than its record. */
     public static final EntryLayout STREAM = new EntryLayout(19, 3 * Limits.VALUE_BYTES);
 
     public static final int KIND_AT = 10;

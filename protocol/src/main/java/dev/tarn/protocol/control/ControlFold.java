@@ -111,6 +111,10 @@ public final class ControlFold {
         switch (command.getActionCase()) {
             case ADD_SCHEMA -> DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
             case OPEN_STREAM -> dataset.setStreamed(true);
+            case TAKE_IDS -> {
+                States.requireUpgraded(state, "A write with an id");
+                dataset.setStreamed(true).setTakesIds(true);
+            }
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());

@@ -39,6 +39,12 @@ final class DatasetRules {
         }
         DatasetSpec spec = create.getSpec().toBuilder().setName(name).build();
         checkSpec(spec);
+        if (!spec.getOrderBy().isEmpty()) {
+            States.requireUpgraded(state, "A dataset with an order column");
+            if (spec.getKeyColumnsCount() == 0 || spec.getKeyColumnsList().contains(spec.getOrderBy())) {
+                throw Rejections.invalid("Writes can be ordered only by a record's column that is not part of its key");
+            }
+        }
         checkNewId(state, id);
         List<Long> zeros = Collections.nCopies(spec.getPartitions(), 0L);
         Dataset.Builder dataset = Dataset.newBuilder()

@@ -43,11 +43,38 @@ final class PushRules {
         } else {
             abortCheckpoint(dataset, "A push began");
         }
+        if (States.upgraded(state)) {
+            describeStream(push, dataset, begin, cut);
+        }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setStage(Push.Stage.WRITING)
                 .addAllCut(cut)
                 .setAsOfMs(asOfMs)
                 .setTouchedOffset(offset));
+    }
+
+    /** What a replica needs to lay the stream over the push. A checkpoint takes it from the version that it is of. */
+    private static void describeStream(Push.Builder push, Dataset.Builder dataset, BeginPush begin, List<Long> cut) {
+        if (begin.hasCheckpointOf()) {
+            Push source = States.push(dataset, States.currentVersion(dataset).getPushId())
+                    .orElse(Push.getDefaultInstance());
+            push.setOver(source.hasOver() ? source.getOver() : source.getId());
+            if (source.hasEventsFromMs()) {
+                push.setEventsFromMs(source.getEventsFromMs());
+            }
+        } else if (begin.hasTimeMs()
+                ? !begin.getTaken()
+                : !begin.hasNow() && dataset.getSpec().hasRewindMs()) {
+            push.setEventsFromMs(begin.getResolvedAsOfMs());
+        }
+        if (dataset.getTakesIds()) {
+            // The controller may not have known of the ids yet.
+            List<Long> from = begin.getKeepFromCount() == cut.size() ? begin.getKeepFromList() : dataset.getTrimList();
+            for (int partition = 0; partition < cut.size(); partition++) {
+                push.addKeepFrom(
+                        Math.max(dataset.getTrim(partition), Math.min(from.get(partition), cut.get(partition))));
+            }
+        }
     }
 
     /** A checkpoint runs alone, and gives way to all else, so that it can't undo a push or a rollback. */
@@ -143,6 +170,7 @@ final class PushRules {
                         .setStage(Push.Stage.SEALED)
                         .setManifest(seal.getManifest())
                         .addAllMinPosition(seal.getMinPositionList())
+                        .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
                         .setHeld(seal.getHold()));
     }
 
@@ -152,7 +180,7 @@ final class PushRules {
         }
         Version current = States.currentVersion(dataset);
         long before = States.push(dataset, current.getPushId())
-                .map(push -> States.keys(push.getManifest()))
+                .map(push -> States.keys(dataset, push))
                 .orElse(0L);
         boolean farOff = 2 * keys < before || keys > 4 * before;
         if (before > 0 && Math.max(keys, before) >= FEW_KEYS && farOff) {

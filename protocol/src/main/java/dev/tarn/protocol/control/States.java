@@ -14,8 +14,10 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Questions about a control state. */
 public final class States {
@@ -175,12 +177,34 @@ public final class States {
         return push.getMinPositionCount() > 0 ? push.getMinPositionList() : push.getCutList();
     }
 
-    /** The pushes whose bases replicas hold: those that run, and those of kept versions. Oldest first. */
+    /**
+     * The pushes whose bases replicas hold: those that run, those of kept versions, and those beneath any of these
+     * that is a checkpoint. Oldest first.
+     */
     public static List<Push> neededPushes(DatasetOrBuilder dataset) {
+        Set<Long> ids = new HashSet<>();
+        dataset.getVersionsList().forEach(version -> ids.add(version.getPushId()));
+        dataset.getPushesList().stream()
+                .filter(push -> running(push) || ids.contains(push.getId()))
+                .toList()
+                .forEach(push -> ids.addAll(List.of(push.getId(), push.getOver())));
         return dataset.getPushesList().stream()
-                .filter(push -> running(push)
-                        || dataset.getVersionsList().stream().anyMatch(version -> version.getPushId() == push.getId()))
+                .filter(push -> ids.contains(push.getId()))
                 .toList();
+    }
+
+    /** Of a sealed push. A checkpoint's include those beneath it. */
+    public static long keys(DatasetOrBuilder dataset, Push push) {
+        return push.hasOver() ? keys(manifestBeneath(dataset, push)) + push.getAddedKeys() : keys(push.getManifest());
+    }
+
+    /** Of a sealed push. A checkpoint's include those beneath it. */
+    public static long bytes(DatasetOrBuilder dataset, Push push) {
+        return bytes(push.getManifest()) + bytes(manifestBeneath(dataset, push));
+    }
+
+    private static Manifest manifestBeneath(DatasetOrBuilder dataset, Push push) {
+        return push(dataset, push.getOver()).map(Push::getManifest).orElse(Manifest.getDefaultInstance());
     }
 
     public static long keys(Manifest manifest) {

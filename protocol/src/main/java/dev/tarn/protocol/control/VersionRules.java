@@ -123,6 +123,7 @@ final class VersionRules {
                 pushes.add(push.toBuilder()
                         .clearCut()
                         .clearMinPosition()
+                        .clearKeepFrom()
                         .clearManifest()
                         .build());
             }
@@ -130,8 +131,11 @@ final class VersionRules {
         dataset.clearPushes().addAllPushes(pushes);
 
         List<List<Long>> cuts = Stream.concat(
-                        dataset.getVersionsList().stream().map(Version::getCutList),
-                        needed.stream().map(Push::getCutList))
+                        dataset.getVersionsList().stream()
+                                .map(version -> States.push(dataset, version.getPushId())
+                                        .map(VersionRules::neededFrom)
+                                        .orElse(version.getCutList())),
+                        needed.stream().filter(States::running).map(VersionRules::neededFrom))
                 .toList();
         for (int partition = 0; partition < dataset.getTrimCount(); partition++) {
             long lowest = Long.MAX_VALUE;
@@ -140,6 +144,10 @@ final class VersionRules {
             }
             dataset.setTrim(partition, lowest);
         }
+    }
+
+    private static List<Long> neededFrom(Push push) {
+        return push.getKeepFromCount() > 0 ? push.getKeepFromList() : push.getCutList();
     }
 
     static List<Long> highest(List<Long> first, List<Long> second) {

@@ -1,13 +1,15 @@
 package dev.tarn.server.feed;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
+import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.store.Base;
-import java.util.ArrayList;
+import dev.tarn.store.Checkpoint;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,21 +37,50 @@ final class Bases {
         unneeded.values().forEach(base -> base.close().thenRun(replica.owner()::sweepSoon));
     }
 
-    /** The kept versions whose bases are whole here. */
-    List<HeldVersion> heldVersions() {
-        List<HeldVersion> held = new ArrayList<>();
+    /** The current version's deltas come first, then those of running pushes, then those of earlier versions. */
+    HostedDeltas.Goal deltasGoal() {
+        Dataset dataset = replica.dataset();
         int partition = replica.id().partition();
-        for (Version version : replica.dataset().getVersionsList()) {
-            Optional<Base> base = get(version.getPushId()).flatMap(HostedBase::whole);
-            if (version.getPushId() == 0 || base.isPresent()) {
-                held.add(new HeldVersion(
-                        version.getNumber(),
-                        base.orElse(null),
-                        version.getCut(partition),
-                        version.getMinPosition(partition)));
-            }
+        Map<Long, Long> cuts = new LinkedHashMap<>();
+        Version current = States.currentVersion(dataset);
+        cuts.put(current.getPushId(), current.getCut(partition));
+        dataset.getPushesList().stream()
+                .filter(States::running)
+                .forEach(push -> cuts.put(push.getId(), push.getCut(partition)));
+        dataset.getVersionsList()
+                .reversed()
+                .forEach(version -> cuts.put(version.getPushId(), version.getCut(partition)));
+        ImmutableMap.Builder<Long, Beneath> wanted = ImmutableMap.builder();
+        cuts.forEach((pushId, cut) -> beneath(pushId, cut).ifPresent(beneath -> wanted.put(pushId, beneath)));
+        return new HostedDeltas.Goal(wanted.buildOrThrow(), cuts.keySet());
+    }
+
+    /** Empty until the push's bases are whole here. */
+    private Optional<Beneath> beneath(long pushId, long cut) {
+        if (pushId == 0) {
+            return Optional.of(Beneath.of(null, cut));
         }
-        return held;
+        return get(pushId).flatMap(hosted -> hosted.whole().flatMap(base -> beneath(hosted.push(), base, cut)));
+    }
+
+    private Optional<Beneath> beneath(Push push, Base base, long cut) {
+        long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
+        if (!push.hasOver()) {
+            return Optional.of(new Beneath(base, null, cut, eventsFromMs));
+        }
+        Checkpoint checkpoint = new Checkpoint(base, push.getId());
+        return beneath(push.getOver(), cut).map(pushed -> new Beneath(pushed.base(), checkpoint, cut, eventsFromMs));
+    }
+
+    /** The kept versions whose bases are whole here, and whose deltas are ready. */
+    List<HeldVersion> heldVersions(HostedDeltas deltas) {
+        int partition = replica.id().partition();
+        return replica.dataset().getVersionsList().stream()
+                .flatMap(version -> deltas
+                        .ready(version.getPushId())
+                        .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))
+                        .stream())
+                .toList();
     }
 
     /** The pushes that the replica could serve now. */
@@ -58,6 +89,9 @@ final class Bases {
         return whole().stream()
                 .map(HostedBase::push)
                 .filter(push -> !(replica.halted() && States.running(push)))
+                .filter(push -> replica.hostedStream()
+                        .flatMap(stream -> stream.deltas.ready(push.getId()))
+                        .isPresent())
                 .filter(push -> replica.canAnswer(
                         push.getCut(partition), States.minPosition(push).get(partition)))
                 .map(Push::getId)

@@ -1,31 +1,36 @@
 package dev.tarn.server.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.Digest;
 import dev.tarn.proto.DigestResult;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.UpdateCodec;
+import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.Base;
 import dev.tarn.store.StreamState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums up what a version reads as at one exact position. The sum doesn't depend on order, so the replica stands still
- * only while its stream's changes to the base are counted. The base itself is added afterwards.
+ * Sums up what a version reads as at one exact position. The replica stands there only until it has taken a snapshot,
+ * which is then read in short jobs. The sum doesn't depend on the rows' order.
  */
 final class Digester {
     private static final long WAIT_MS = 30_000;
+    private static final int STEP_BYTES = 4 << 20;
+    private static final int ROW_OVERHEAD_BYTES = 256;
 
     private final HostedReplica replica;
     private final Resources resources;
+    private final Activity activity;
+    private final StreamWriter writer;
     private final Digest request;
-    private final UpdateCodec updates;
+    private final CompletableFuture<DigestResult> result = new CompletableFuture<>();
     private long keys;
     private long sum;
 
@@ -33,7 +38,8 @@ final class Digester {
         this.replica = replica;
         this.request = request;
         resources = replica.host().resources();
-        updates = DatasetCodec.of(replica.dataset()).updates();
+        activity = replica.activity();
+        writer = replica.writer();
     }
 
     CompletableFuture<DigestResult> run() {
@@ -42,29 +48,23 @@ final class Digester {
             throw notServed();
         }
         long position = request.getPosition();
-        replica.writer().hold(position);
-        return replica.waiters()
+        writer.hold(position);
+        replica.waiters()
                 .until(() -> replica.position() >= position, WAIT_MS)
-                .thenCompose(reached -> {
-                    DatasetCodec codec = DatasetCodec.of(replica.dataset());
-                    return replica.activity()
-                            .run(
-                                    resources.bulk().work(),
-                                    () -> replica.writer().frozen(() -> addStream(version, codec)));
-                })
-                .whenComplete((done, failure) -> replica.writer().release(position))
-                .thenCompose(done -> replica.activity().call(resources.slowWork(), () -> addBase(version.base())))
-                .whenComplete((result, failure) -> reportDamage(failure));
+                .thenCompose(reached -> replica.use(activity, resources.bulk().work(), () -> snapshot(version)))
+                .whenComplete((rows, failure) -> {
+                    writer.release(position);
+                    if (failure == null) {
+                        step(rows);
+                    } else {
+                        result.completeExceptionally(TarnException.from(failure));
+                    }
+                });
+        return result;
     }
 
-    private void reportDamage(@Nullable Throwable failure) {
-        if (failure != null && TarnException.from(failure).code() == ErrorCode.CORRUPT) {
-            replica.view().reportCorrupt(TarnException.from(failure).getMessage());
-        }
-    }
-
-    private void addStream(HeldVersion version, DatasetCodec codec) {
-        StreamState state = replica.stream().state();
+    private RowCursor snapshot(HeldVersion version) {
+        StreamState state = writer.settledState();
         if (state.position() != request.getPosition()) {
             throw new TarnException(
                     state.position() > request.getPosition() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
@@ -73,33 +73,53 @@ final class Digester {
         if (!state.complete() || state.trim() > version.cut()) {
             throw notServed();
         }
-        VersionReader reader = new VersionReader(replica.stream(), version);
-        replica.stream().forEach(entry -> {
-            if (entry.offset() >= version.cut()) {
-                count(entry.key(), reader.inBase(entry.key()), -1);
-                count(entry.key(), reader.value(entry, state, codec), 1);
+        return writer.snapshot(version.layers());
+    }
+
+    private void step(RowCursor rows) {
+        replica.use(activity, resources.slowWork(), () -> addSome(rows))
+                .whenComplete((more, failure) -> stepped(rows, more, failure));
+    }
+
+    private void stepped(RowCursor rows, @Nullable Boolean more, @Nullable Throwable failure) {
+        if (Boolean.TRUE.equals(more)) {
+            step(rows);
+            return;
+        }
+        rows.close();
+        if (failure != null) {
+            result.completeExceptionally(TarnException.from(failure));
+        } else {
+            result.complete(
+                    DigestResult.newBuilder().setKeys(keys).setDigest(sum).build());
+        }
+    }
+
+    /** False once all rows are counted. */
+    private boolean addSome(RowCursor rows) {
+        for (long bytes = 0; bytes < STEP_BYTES; bytes += ROW_OVERHEAD_BYTES) {
+            try {
+                RowCursor.Row row = rows.next();
+                if (row == null) {
+                    return false;
+                }
+                count(row.key(), row.stored());
+                bytes += row.stored().length;
+            } catch (RowCursor.Oversized row) {
+                count(row.key(), Long.toString(row.offset()).getBytes(UTF_8));
             }
-        });
+        }
+        return true;
     }
 
-    private DigestResult addBase(@Nullable Base base) {
-        if (base != null) {
-            base.forEach((key, value) -> count(key, value, 1));
-        }
-        return DigestResult.newBuilder().setKeys(keys).setDigest(sum).build();
-    }
-
-    private void count(byte[] key, byte @Nullable [] value, int sign) {
-        if (value != null && !updates.isUnfinished(value, 0, value.length)) {
-            keys += sign;
-            sum += sign
-                    * Hashing.farmHashFingerprint64()
-                            .newHasher(2 * Long.BYTES)
-                            .putLong(KeyHash.of(key))
-                            .putLong(KeyHash.of(value))
-                            .hash()
-                            .asLong();
-        }
+    private void count(byte[] key, byte[] value) {
+        keys++;
+        sum += Hashing.farmHashFingerprint64()
+                .newHasher(2 * Long.BYTES)
+                .putLong(KeyHash.of(key))
+                .putLong(KeyHash.of(value))
+                .hash()
+                .asLong();
     }
 
     private TarnException notServed() {

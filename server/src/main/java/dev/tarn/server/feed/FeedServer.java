@@ -46,7 +46,12 @@ public final class FeedServer {
                     .whole()
                     .forEach(base -> feed.addWholeBases(base.push().getId()));
             feed.putAllPartialBases(replica.bases().partial());
-            return CompletableFuture.completedFuture(reply(feed));
+            // A caller of format 1 then takes its stream from elsewhere.
+            return CompletableFuture.completedFuture(
+                    reply(feed.setIncomplete(feed.getIncomplete() || fetch.getFormat() != FeedChunk.FORMAT)));
+        }
+        if (fetch.getFormat() != FeedChunk.FORMAT) {
+            throw lacks("the stream in the caller's format");
         }
         if (fetch.getRebuild()) {
             return outbound.run(
@@ -91,6 +96,7 @@ public final class FeedServer {
 
     private static StreamFeed.Builder standing(HostedReplica replica, long arrivedMs) {
         StreamFeed.Builder feed = StreamFeed.newBuilder()
+                .setFormat(FeedChunk.FORMAT)
                 .setPosition(replica.position())
                 .setServing(replica.view().serving())
                 .setIncomplete(!replica.stream().state().complete());
@@ -149,7 +155,7 @@ public final class FeedServer {
         return replica.waiters()
                 .until(() -> replica.base(write.getPushId()).isPresent(), Timing.STALE_MS)
                 .thenApply(known -> replica.base(write.getPushId()).orElseThrow(() -> lacks("that checkpoint")))
-                .thenCompose(target -> new CheckpointWriter(replica, target).run())
+                .thenCompose(target -> new CheckpointWriter(replica, target, write.getAttempt()).run())
                 .thenApply(part -> Reply.newBuilder().setCheckpointPart(part).build());
     }
 

@@ -18,6 +18,7 @@ import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
 import dev.tarn.store.Base;
 import dev.tarn.store.DamagedBaseException;
+import dev.tarn.store.Lookup;
 import dev.tarn.store.StreamStore;
 import java.util.List;
 import java.util.Optional;
@@ -86,7 +87,7 @@ final class HostedReplica {
                 id,
                 Preconditions.checkNotNull(store),
                 damage -> host.resources().loop().execute(() -> life.guard(() -> damaged(damage))));
-        HostedStream stream = new HostedStream(view, life.child());
+        HostedStream stream = new HostedStream(this, view, life.child());
         open = stream;
         owner.publishSoon();
         then.run();
@@ -225,7 +226,7 @@ final class HostedReplica {
         stream.view.stop();
         open = null;
         life.when(
-                stream.activity.stopThen(host.resources().slowWork(), stream.store()::close),
+                stream.activity.stopThen(host.resources().slowWork(), stream::close),
                 closed -> openStream(anew, then),
                 failure -> openStream(anew, then));
     }
@@ -235,14 +236,20 @@ final class HostedReplica {
         state.leave();
         openView().ifPresent(Replica::stop);
         bases.all().forEach(HostedBase::close);
-        CompletableFuture<Boolean> closed = life.stopThen(
-                host.resources().slowWork(), () -> Optional.ofNullable(store).ifPresent(StreamStore::close));
+        Optional<HostedStream> stream = hostedStream();
+        CompletableFuture<Boolean> closed = life.stopThen(host.resources().slowWork(), () -> {
+            stream.ifPresent(HostedStream::close);
+            Optional.ofNullable(store).ifPresent(StreamStore::close);
+        });
         waiters.wake();
         return closed;
     }
 
     void basesChanged() {
-        openView().ifPresent(view -> view.hold(bases.heldVersions()));
+        hostedStream().ifPresent(stream -> {
+            stream.deltas.aimAt(bases.deltasGoal());
+            stream.view.hold(bases.heldVersions(stream.deltas));
+        });
         advanced();
     }
 
@@ -282,6 +289,9 @@ final class HostedReplica {
             bases.all().stream()
                     .filter(base -> base.dir().equals(damage.directory()))
                     .forEach(base -> base.damaged(cause.getMessage()));
+        } else if (cause instanceof Lookup.Failed failed && failed.damagedBase() != null) {
+            Base base = failed.damagedBase();
+            openView().ifPresent(view -> view.reportDamage(base, cause.getMessage()));
         } else if (cause.code() == ErrorCode.CORRUPT) {
             openView().ifPresent(view -> view.reportCorrupt(cause.getMessage()));
         } else {
@@ -290,7 +300,7 @@ final class HostedReplica {
     }
 
     private void advanced() {
-        Optional.ofNullable(open).ifPresent(stream -> stream.advanced(host.nowMs()));
+        hostedStream().ifPresent(stream -> stream.advanced(host.nowMs()));
         waiters.wake();
         host.catalog().changed();
         List<Object> news = List.of(servesCurrentVersion(), halted(), bases.readyPushes());
@@ -340,11 +350,15 @@ final class HostedReplica {
         return new Peers(host, dataset, id.partition());
     }
 
-    Optional<Replica> openView() {
-        return Optional.ofNullable(open).map(stream -> stream.view);
+    Optional<HostedStream> hostedStream() {
+        return Optional.ofNullable(open);
     }
 
-    /** This and the next three throw UNAVAILABLE unless the stream store is open. */
+    Optional<Replica> openView() {
+        return hostedStream().map(stream -> stream.view);
+    }
+
+    /** This and the next four throw UNAVAILABLE unless the stream store is open. */
     Replica view() {
         return requireOpen().view;
     }
@@ -355,6 +369,10 @@ final class HostedReplica {
 
     StreamWriter writer() {
         return requireOpen().writer;
+    }
+
+    HostedDeltas deltas() {
+        return requireOpen().deltas;
     }
 
     /** For jobs on the stream store, which stays open until they have ended. */

@@ -3,8 +3,10 @@ package dev.tarn.server.feed;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.StreamStore;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One opening of a replica's stream store. All of it is replaced together when the store proves damaged. */
 final class HostedStream {
@@ -12,6 +14,7 @@ final class HostedStream {
 
     final Replica view;
     final StreamWriter writer;
+    final HostedDeltas deltas;
     /** Of the jobs that use the store. */
     final Activity activity;
     /** Of what moves the store on, which a halt ends. */
@@ -22,11 +25,41 @@ final class HostedStream {
 
     private boolean trimming;
 
-    HostedStream(Replica view, Activity activity) {
+    HostedStream(HostedReplica replica, Replica view, Activity activity) {
         this.view = view;
         this.activity = activity;
         feeding = activity.child();
-        writer = new StreamWriter(view.stream());
+        writer = new StreamWriter(
+                view.stream(),
+                replica::dataset,
+                replica.host().resources().sizes().liveChunk());
+        deltas = new HostedDeltas(replica, view.stream(), writer, activity);
+    }
+
+    /** The stream store, and then those of its deltas. Any thread may ask. */
+    List<StreamStore> stores() {
+        return Stream.concat(Stream.of(store()), deltas.stores().stream()).toList();
+    }
+
+    long diskBytes() {
+        return stores().stream().mapToLong(StreamStore::diskBytes).sum();
+    }
+
+    /** Of the indexes, which are off the heap. */
+    long memoryBytes() {
+        return stores().stream().mapToLong(StreamStore::memoryBytes).sum() + writer.memoryBytes();
+    }
+
+    /** About how many keys the stream has, deleted ones included. */
+    long keys() {
+        return stores().stream().mapToLong(StreamStore::keys).max().orElse(0);
+    }
+
+    /** Blocks. Call it once its jobs have ended. */
+    void close() {
+        deltas.close();
+        writer.close();
+        store().close();
     }
 
     StreamStore store() {

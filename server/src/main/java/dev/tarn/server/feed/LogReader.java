@@ -6,6 +6,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Pause;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources.Lane;
@@ -20,7 +21,6 @@ import java.util.function.Supplier;
 final class LogReader {
     static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
-    private static final long WAIT_FOR_PEER_MS = 10_000;
     private static final long READ_AHEAD_CHUNKS = 4;
     private static final long RECORD_OVERHEAD_BYTES = 64;
 
@@ -41,7 +41,7 @@ final class LogReader {
 
     private long backlogSavedByMs;
 
-    private record Batch(List<LogRecord> records, long bytes, long readMs, long savedByMs) {
+    private record Batch(List<LogRecord> records, long bytes, long savedByMs) {
         long heapBytes() {
             return bytes + RECORD_OVERHEAD_BYTES * records.size();
         }
@@ -78,7 +78,7 @@ final class LogReader {
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
         Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
         activity.when(
-                host.resources().log().append(topic, replica.id().partition(), RecordScreen.HEARTBEAT.toByteArray()),
+                host.resources().log().append(topic, replica.id().partition(), StreamRecords.HEARTBEAT.toByteArray()),
                 offset -> {
                     if (offset < held) {
                         replica.halt(Halt.logLost("it took a new record at offset " + offset
@@ -117,7 +117,7 @@ final class LogReader {
         heardMs = host.nowMs();
         boolean inBacklog = !records.isEmpty() && records.getLast().offset() < backlogEnd;
         long bytes = records.stream().mapToLong(record -> record.value().length).sum();
-        Batch batch = new Batch(records, bytes, heardMs, inBacklog ? backlogSavedByMs : heardMs);
+        Batch batch = new Batch(records, bytes, inBacklog ? backlogSavedByMs : heardMs);
         batches.add(batch);
         queuedBytes += batch.heapBytes();
         if (batches.size() == 1) {
@@ -179,9 +179,6 @@ final class LogReader {
             if (!batches.isEmpty()) {
                 write(batches.element());
             }
-        } else if (written.obstacle() == StreamWriter.Obstacle.INCOMPLETE
-                && host.nowMs() - batch.readMs() > WAIT_FOR_PEER_MS) {
-            replica.view().reportCorrupt("no peer is left to finish its copy, and the log alone can't");
         } else {
             activity.after(RETRY_MS, () -> write(batch));
         }

@@ -82,6 +82,7 @@ final class PeerReader {
                 .setFetchStream(FetchStream.newBuilder()
                         .setDatasetId(replica.id().datasetId())
                         .setPartition(replica.id().partition())
+                        .setFormat(FeedChunk.FORMAT)
                         .setFrom(replica.position())
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
                         .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
@@ -132,7 +133,7 @@ final class PeerReader {
         }
     }
 
-    /** The log alone can't finish a copy from a compacted store, however fresh that copy is. */
+    /** A copy from a compacted store can't serve before it is complete, which the peer gets it to sooner than the log. */
     private boolean canGoOnAlone() {
         return replica.lagMs() <= Timing.STALE_MS && replica.stream().state().complete();
     }

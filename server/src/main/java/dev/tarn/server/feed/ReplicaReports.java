@@ -5,9 +5,7 @@ import dev.tarn.server.feed.ReplicaState.Copying;
 import dev.tarn.server.feed.ReplicaState.Following;
 import dev.tarn.server.feed.ReplicaState.Halted;
 import dev.tarn.server.feed.ReplicaState.Leading;
-import dev.tarn.server.replica.Replica;
 import dev.tarn.store.StreamState;
-import dev.tarn.store.StreamStore;
 import java.util.Optional;
 
 /** Says how a replica stands, and why if it is stuck. */
@@ -18,7 +16,7 @@ final class ReplicaReports {
     private ReplicaReports() {}
 
     static ReplicaReport of(HostedReplica replica) {
-        Optional<StreamStore> stream = replica.openView().map(Replica::stream);
+        Optional<HostedStream> stream = replica.hostedStream();
         Room room = replica.host().room();
         boolean loading = replica.bases().all().stream().anyMatch(HostedBase::growing);
         return ReplicaReport.newBuilder()
@@ -33,9 +31,10 @@ final class ReplicaReports {
                 .setOutOfRoom(room.streamsStalled() || (loading && room.basesStalled()))
                 .setOutgrown(room.outgrown(replica.id().datasetId()))
                 .setPosition(replica.position())
-                .setEpoch(stream.map(store -> store.state().epoch()).orElse(StreamState.NO_EPOCH))
+                .setEpoch(stream.map(open -> open.store().state().epoch()).orElse(StreamState.NO_EPOCH))
                 .setLagMs(replica.lagMs())
-                .setDiskBytes(stream.map(StreamStore::diskBytes).orElse(0L)
+                .setStreamedKeys(stream.map(HostedStream::keys).orElse(0L))
+                .setDiskBytes(stream.map(HostedStream::diskBytes).orElse(0L)
                         + replica.bases().diskBytes())
                 .putAllPushBytes(replica.bases().pushBytes())
                 .build();

@@ -207,9 +207,9 @@ public final class Replicas {
     /** Judges which datasets have outgrown the server. */
     public void shareRoom() {
         Map<Long, Room.Use> uses = new HashMap<>();
-        hosted.forEach((id, replica) -> replica.openView()
-                .map(Replica::stream)
-                .ifPresent(store -> uses.merge(id.datasetId(), new Room.Use(store.diskBytes(), 0), Room.Use::plus)));
+        hosted.forEach((id, replica) -> replica.hostedStream()
+                .ifPresent(stream -> uses.merge(
+                        id.datasetId(), new Room.Use(stream.diskBytes(), stream.memoryBytes()), Room.Use::plus)));
         host.room().judge(uses);
     }
 

@@ -1,17 +1,23 @@
 package dev.tarn.server.feed;
 
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.LogRecord;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.server.replica.Composed;
+import dev.tarn.protocol.batch.Crc;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.delta.WriteEncoder;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
-import dev.tarn.store.StreamEntry;
+import dev.tarn.store.RecentIds;
+import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
@@ -21,34 +27,46 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one way by which a stream store's position moves. Whatever doesn't continue that position is ignored, so a job
- * left over from an earlier source is harmless. The synchronized methods block; the others run on the loop.
+ * The one way by which a stream store's position moves. A chunk is stored, folded into each version's deltas, and only
+ * then shown, so a reader that sees a position finds all of that in place. Whatever doesn't continue the position is
+ * ignored, so a job left over from an earlier source is harmless.
+ *
+ * <p>The synchronized methods block; the others run on the loop.
  */
 final class StreamWriter {
-    /** The most by which a put's or a delete's entry is larger than its record. */
-    private static final int ENTRY_GROWTH_BYTES = 16;
+    /** By about this much a put's or a delete's entry is larger than its record. */
+    private static final int ENTRY_GROWTH_BYTES = 24;
 
     private final StreamStore store;
+    private final Supplier<Dataset> dataset;
+    private final int chunkBytes;
+    private final RecentIds ids;
+    private final List<DeltaStore> deltas = new ArrayList<>();
     private final List<Long> holds = new ArrayList<>();
     private volatile long limit = Long.MAX_VALUE;
+    /** Stored, but its fold has failed, as on a full disk. Nothing else is taken until it has been shown. */
+    private @Nullable FeedChunk unshown;
 
     /** Why a write ended before its input did. */
     enum Obstacle {
         NONE,
         HELD,
-        UNKNOWN_SCHEMA,
-        /** An update needs the key's earlier writes, and a compacted copy that was cut short may lack them. */
-        INCOMPLETE
+        UNKNOWN_SCHEMA
     }
 
-    /** {@code skipped} says, for each record that was skipped, which and why. */
+    /** {@code skipped} says, for each malformed record, which and why. */
     record Written(Obstacle obstacle, List<String> skipped) {}
 
-    StreamWriter(StreamStore store) {
+    /** @param chunkBytes a chunk that is made from the log ends with the record that passes this */
+    StreamWriter(StreamStore store, Supplier<Dataset> dataset, int chunkBytes) {
         this.store = store;
+        this.dataset = dataset;
+        this.chunkBytes = chunkBytes;
+        ids = new RecentIds(store);
     }
 
     /** Keeps the store from passing a position until that is released. */
@@ -70,126 +88,156 @@ final class StreamWriter {
         return store.state().position() >= limit;
     }
 
-    /** Runs a job during which the store stands still. */
-    synchronized void frozen(Runnable job) {
-        job.run();
+    long memoryBytes() {
+        return ids.memoryBytes();
+    }
+
+    /** Keeps the deltas up to date from now on. They should have nearly caught up. */
+    synchronized void attach(DeltaStore derived) {
+        while (derived.catchUp(Long.MAX_VALUE, dataset.get())) {
+            // The rest arrived while they were catching up.
+        }
+        deltas.add(derived);
+    }
+
+    synchronized void detach(DeltaStore derived) {
+        deltas.remove(derived);
+    }
+
+    /** The state, with nothing stored beyond it. */
+    synchronized StreamState settledState() {
+        show();
+        return store.state();
+    }
+
+    /** The rows of a version as they are now. Writing waits only while the indexes are copied. */
+    synchronized RowCursor snapshot(Layers version) {
+        show();
+        return new RowCursor(version, DatasetCodec.of(dataset.get()));
     }
 
     synchronized void trim(long mark) {
         store.trim(mark);
     }
 
-    /** False if the chunk would pass a held position. */
+    /** False if the chunk would pass a held position. Throws CONFLICT if it continues another history. */
     synchronized boolean write(FeedChunk chunk) {
+        show();
         if (chunk.to() > limit) {
             return false;
         }
-        store.apply(chunk);
+        apply(chunk);
         return true;
     }
 
-    /** Turns as many of the records as it can into one chunk, and applies that. */
+    /** Turns as many of the records as it can into chunks, and applies those. */
     synchronized Written write(List<LogRecord> records, RecordScreen screen, boolean schemasCurrent) {
-        Draft draft = new Draft(store.state(), screen, schemasCurrent);
-        int bytes = 0;
-        for (LogRecord record : records) {
-            bytes += record.value().length + ENTRY_GROWTH_BYTES;
-        }
-        draft.chunk.expect(bytes);
+        show();
+        List<String> skipped = new ArrayList<>();
+        WriteEncoder encoder = new WriteEncoder(screen.dataset());
+        long bytesLeft = records.stream()
+                .mapToLong(record -> record.value().length + ENTRY_GROWTH_BYTES)
+                .sum();
+        Draft draft = new Draft(encoder, bytesLeft);
         Obstacle obstacle = Obstacle.NONE;
-        for (int i = 0; i < records.size() && obstacle == Obstacle.NONE; i++) {
-            LogRecord record = records.get(i);
-            if (record.offset() >= draft.start.position()) {
-                obstacle = record.offset() >= limit ? Obstacle.HELD : draft.add(record);
+        for (LogRecord logged : records) {
+            bytesLeft -= logged.value().length + ENTRY_GROWTH_BYTES;
+            if (logged.offset() < store.state().position()) {
+                continue;
+            }
+            Optional<StreamRecord> record =
+                    logged.offset() < limit ? check(logged, screen, schemasCurrent, skipped) : Optional.empty();
+            if (record.isEmpty()) {
+                obstacle = logged.offset() < limit ? Obstacle.UNKNOWN_SCHEMA : Obstacle.HELD;
+                break;
+            }
+            draft.add(record.get(), logged);
+            if (draft.chunk.size() >= chunkBytes) {
+                draft.apply();
+                draft = new Draft(encoder, bytesLeft);
             }
         }
         draft.apply();
-        return new Written(obstacle, draft.skipped);
+        return new Written(obstacle, skipped);
+    }
+
+    /** Once no job runs any more. */
+    synchronized void close() {
+        ids.close();
+    }
+
+    private static Optional<StreamRecord> check(
+            LogRecord logged, RecordScreen screen, boolean schemasCurrent, List<String> skipped) {
+        try {
+            return screen.check(logged.value(), schemasCurrent);
+        } catch (TarnException unsound) {
+            skipped.add("offset " + logged.offset() + ": " + unsound.getMessage());
+            return Optional.of(StreamRecords.HEARTBEAT);
+        }
+    }
+
+    private void apply(FeedChunk chunk) {
+        if (store.store(chunk)) {
+            unshown = chunk;
+            show();
+            ids.expire();
+        }
+    }
+
+    private void show() {
+        FeedChunk chunk = unshown;
+        if (chunk != null) {
+            deltas.forEach(derived -> derived.fold(chunk, dataset.get()));
+            store.show();
+            unshown = null;
+        }
+    }
+
+    /** Two logs that have parted differ in this for every later record, since it covers the append time. */
+    private static int fingerprint(LogRecord record) {
+        int checksum = Crc.of(record.value(), 0, record.value().length);
+        return (31 * checksum + Long.hashCode(record.appendTimeMs())) << 1 | 1;
     }
 
     private final class Draft {
-        final StreamState start;
-        final List<String> skipped = new ArrayList<>();
-        private final RecordScreen screen;
-        private final boolean schemasCurrent;
-        private final FeedChunkBuilder chunk;
-        /** Where each key's last entry starts in the chunk, for the partial updates after it. */
-        private final Map<ByteString, Integer> written = new HashMap<>();
+        final FeedChunkBuilder chunk = new FeedChunkBuilder(store.state());
+        private final WriteEncoder encoder;
+        /** The last record in this chunk with each key and id. */
+        private final Map<Map.Entry<ByteString, ByteString>, LogRecord> withIds = new HashMap<>();
 
         private @Nullable LogRecord last;
-        private LogClock clock;
+        private LogClock clock = store.state().clock();
 
-        Draft(StreamState start, RecordScreen screen, boolean schemasCurrent) {
-            this.start = start;
-            this.screen = screen;
-            this.schemasCurrent = schemasCurrent;
-            chunk = new FeedChunkBuilder(start.position());
-            clock = start.clock();
+        Draft(WriteEncoder encoder, long expectedBytes) {
+            this.encoder = encoder;
+            chunk.expect((int) Math.min(expectedBytes, chunkBytes));
         }
 
-        Obstacle add(LogRecord logged) {
-            Optional<StreamRecord> verdict;
-            try {
-                verdict = screen.check(logged.value(), schemasCurrent);
-            } catch (TarnException unsound) {
-                skip(logged, unsound);
-                verdict = Optional.of(RecordScreen.HEARTBEAT);
-            }
-            if (verdict.isEmpty()) {
-                return Obstacle.UNKNOWN_SCHEMA;
-            }
-            StreamRecord record = verdict.get();
-            if (record.hasSet() && logged.offset() < start.completeAt()) {
-                return Obstacle.INCOMPLETE;
-            }
+        void add(StreamRecord record, LogRecord logged) {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs());
-            if (!record.hasHeartbeat() && AppendWindows.admit(record, logged.appendTimeMs())) {
-                addEntry(record, logged);
+            chunk.addFingerprint(logged.offset(), fingerprint(logged));
+            if (!record.hasHeartbeat()
+                    && AppendWindows.admit(record, logged.appendTimeMs())
+                    && (record.getIdBytes().isEmpty() || addId(record, logged))) {
+                encoder.add(chunk, record, logged.offset(), clock);
             }
-            return Obstacle.NONE;
         }
 
-        private void addEntry(StreamRecord record, LogRecord logged) {
+        /** False for a repeat, which still starts the id's window anew. */
+        private boolean addId(StreamRecord record, LogRecord logged) {
             ByteString key = record.getKey();
-            long ttlMs = screen.dataset().getSpec().getTtlMs();
-            Kind kind = record.hasDelete() ? Kind.DELETE : record.hasPut() && ttlMs == 0 ? Kind.PUT : Kind.COMPOSED;
-            ByteString value = kind == Kind.COMPOSED ? compose(record, logged, ttlMs) : record.getPut();
-            int entryStart = chunk.size();
-            try {
-                chunk.add(key, logged.offset(), kind, value);
-                if (screen.takesUpdates()) {
-                    written.put(key, entryStart);
-                }
-            } catch (TarnException tooLarge) {
-                skip(logged, tooLarge);
-            }
-        }
-
-        private void skip(LogRecord logged, TarnException cause) {
-            skipped.add("offset " + logged.offset() + ": " + cause.getMessage());
-        }
-
-        private ByteString compose(StreamRecord record, LogRecord logged, long ttlMs) {
-            byte[] key = record.getKey().toByteArray();
-            Composed composed;
-            if (record.hasSet()) {
-                Integer inChunk = written.get(record.getKey());
-                composed = Composed.of(inChunk != null ? chunk.entryAt(inChunk) : store.get(key))
-                        .update(logged.offset(), record.getSet(), clock);
-            } else {
-                composed = Composed.of(new StreamEntry(
-                        key, logged.offset(), Kind.PUT, record.getPut().toByteArray()));
-            }
-            if (ttlMs > 0) {
-                composed = composed.expiringAt(LongMath.saturatedAdd(logged.appendTimeMs(), ttlMs));
-            }
-            return UnsafeByteOperations.unsafeWrap(composed.toBytes());
+            ByteString id = record.getIdBytes();
+            LogRecord earlier = withIds.put(Map.entry(key, id), logged);
+            chunk.add(key, logged.offset(), Kind.ID, StoredWrites.numbered(clock.latestMs(), id));
+            return earlier == null
+                    ? !ids.contains(key, id, clock)
+                    : !RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock);
         }
 
         void apply() {
             if (last != null) {
-                store.apply(chunk.finish(last.offset() + 1, last.epoch(), clock));
+                StreamWriter.this.apply(chunk.finish(last.offset() + 1, last.epoch(), clock));
             }
         }
     }

@@ -5,6 +5,7 @@ import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.StreamFeed;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.store.FeedChunk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,11 @@ final class Survey {
     /** A peer's reply, with its freshness on this server's clock. */
     record Answer(String address, StreamFeed feed, long freshAsOfMs) {
         static Answer of(String address, StreamFeed feed, long sentMs) {
-            return new Answer(address, feed, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
+            // Its stream is of no use in another format, though its bases are.
+            StreamFeed usable = feed.getFormat() == FeedChunk.FORMAT
+                    ? feed
+                    : feed.toBuilder().setIncomplete(true).build();
+            return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
         }
 
         long position() {
@@ -39,6 +44,7 @@ final class Survey {
                 .setFetchStream(FetchStream.newBuilder()
                         .setDatasetId(id.datasetId())
                         .setPartition(id.partition())
+                        .setFormat(FeedChunk.FORMAT)
                         .setProbe(true))
                 .build();
     }

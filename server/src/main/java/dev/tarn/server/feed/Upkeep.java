@@ -9,6 +9,7 @@ import dev.tarn.store.FeedChunk;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
@@ -53,10 +54,21 @@ final class Upkeep {
         if (!working(replica)) {
             return CompletableFuture.completedFuture(false);
         }
-        StreamStore stream = replica.stream();
-        return replica.change(
-                        replica.activity(), resources.slowWork(), () -> stream.needsCompaction() && stream.compact())
+        List<StreamStore> stores = streamStores(replica);
+        return replica.change(replica.activity(), resources.slowWork(), () -> compactEach(stores))
                 .exceptionally(failure -> false);
+    }
+
+    private static boolean compactEach(List<StreamStore> stores) {
+        boolean worked = false;
+        for (StreamStore store : stores) {
+            worked |= store.needsCompaction() && store.compact();
+        }
+        return worked;
+    }
+
+    private static List<StreamStore> streamStores(HostedReplica replica) {
+        return replica.hostedStream().map(HostedStream::stores).orElse(List.of());
     }
 
     /** A halted replica's files are left just as they are. */
@@ -67,12 +79,13 @@ final class Upkeep {
     private void scrubAll() {
         Deque<Scrub> stores = new ArrayDeque<>();
         for (HostedReplica replica : Collections2.filter(replicas.values(), Upkeep::working)) {
-            StreamStore stream = replica.stream();
-            long end = replica.position();
-            stores.add(new Scrub(replica, replica.activity(), cursor -> {
-                FeedChunk chunk = stream.readFeed(cursor, SCRUB_STEP_BYTES);
-                return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
-            }));
+            for (StreamStore stream : streamStores(replica)) {
+                long end = stream.state().position();
+                stores.add(new Scrub(replica, replica.activity(), cursor -> {
+                    FeedChunk chunk = stream.readFeed(cursor, SCRUB_STEP_BYTES);
+                    return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
+                }));
+            }
             for (HostedBase hosted : replica.bases().whole()) {
                 Base base = hosted.whole().orElseThrow();
                 stores.add(new Scrub(replica, hosted.activity(), cursor -> base.scrub(cursor, SCRUB_STEP_BYTES)));

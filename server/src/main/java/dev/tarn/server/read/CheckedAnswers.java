@@ -1,14 +1,16 @@
 package dev.tarn.server.read;
 
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.read.PartitionReads.Held;
-import dev.tarn.server.replica.Composed;
+import dev.tarn.store.Base;
+import dev.tarn.store.Lookup;
 import dev.tarn.store.LookupBatch;
-import dev.tarn.store.LookupBatch.Care;
 import dev.tarn.store.LookupBatch.Result;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the answers that the server has to check or work out itself: all but the entries that go out as stored. */
 final class CheckedAnswers {
+    private static final String DAMAGED = "a read found a damaged entry";
+
     private final LookupBatch lookups;
     private final DatasetCodec codec;
     private final @Nullable ViewRead view;
@@ -47,8 +51,9 @@ final class CheckedAnswers {
         switch (result) {
             case FOUND -> writeStored(lookup, held);
             case ABSENT -> writeAbsent(lookups.streamOffset() + 1);
-            case COMPOSED -> writeComposed(lookup, held);
-            case CORRUPT, CLOSED -> refuse(held, result);
+            case DELTA -> writeResolved(lookup, held);
+            case CORRUPT -> refuseAsDamaged(held, lookups.damagedBase(lookup));
+            case CLOSED -> refuse();
         }
     }
 
@@ -61,7 +66,7 @@ final class CheckedAnswers {
             writeAbsent(position);
         } else if (view != null && position == 0 && Coding.mayBeCompressed(bytes, start, length)) {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
-            byte[] value = held.version().decode(lookups.value());
+            byte[] value = held.version().layers().beneath().decode(lookups.value());
             writeValue(position, value, 0, value.length);
         } else {
             if (view != null) {
@@ -71,23 +76,23 @@ final class CheckedAnswers {
         }
     }
 
-    private void writeComposed(int lookup, Held held) {
-        Composed composed = Composed.parse(lookups.buffer(), lookups.valueStart(), lookups.valueLength());
-        long cut = held.version().cut();
-        byte[] baseValue = null;
-        if (composed.needsBase(cut)) {
-            LookupBatch base = lookups.inBaseAlone(lookup, held.version().base());
-            if (base.care() == Care.WARY && !base.isResident(0)) {
-                throw new Postponed(Lane.WAITING);
+    private void writeResolved(int lookup, Held held) {
+        examine(lookups.valueLength());
+        RowReader reader = new RowReader(held.version().layers(), codec, lookups.care());
+        RowReader.Resolved resolved;
+        try {
+            resolved = reader.resolve(
+                    lookups.entry(lookup), held.state(), view == null ? null : view.fields(), this::examine);
+        } catch (Lookup.Cold _) {
+            throw new Postponed(Lane.WAITING);
+        } catch (Lookup.Failed failure) {
+            if (failure.code() == ErrorCode.CORRUPT) {
+                refuseAsDamaged(held, failure.damagedBase());
+            } else {
+                refuse();
             }
-            Result result = base.read(0);
-            if (result != Result.FOUND && result != Result.ABSENT) {
-                refuse(held, result);
-                return;
-            }
-            baseValue = result == Result.FOUND ? held.version().decode(base.value()) : null;
+            return;
         }
-        Composed.Resolved resolved = composed.resolve(cut, baseValue, held.state(), codec);
         byte[] value = resolved.value();
         if (value == null) {
             writeAbsent(resolved.position());
@@ -127,10 +132,16 @@ final class CheckedAnswers {
         ReplyCodec.writeAnswerHead(out, Outcome.ABSENT, position, 0);
     }
 
-    private void refuse(Held held, Result cause) {
-        if (cause == Result.CORRUPT) {
-            held.replica().reportCorrupt("a read found a damaged entry");
+    private void refuseAsDamaged(Held held, @Nullable Base base) {
+        if (base == null) {
+            held.replica().reportCorrupt(DAMAGED);
+        } else {
+            held.replica().reportDamage(base, DAMAGED);
         }
+        refuse();
+    }
+
+    private void refuse() {
         ReplyCodec.writeAnswerHead(out, Outcome.NOT_SERVING, 0, 0);
     }
 }

@@ -62,7 +62,7 @@ final class PartitionReads {
             refusal = Outcome.NO_VERSION;
             return null;
         }
-        Source source = new Source(replica.stream(), version.base(), version.cut());
+        Source source = version.layers().source();
         Held opened = new Held(partition, replica, version, state, freshAsOfMs, source);
         recent[partition & (RECENT - 1)] = opened;
         held.add(opened);

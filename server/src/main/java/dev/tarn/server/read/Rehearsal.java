@@ -20,6 +20,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
@@ -138,7 +139,7 @@ public final class Rehearsal {
 
     private static Catalog catalogOf(Base base, StreamStore stream) {
         Replica replica = new Replica(new ReplicaId(DATASET, 0), stream, _ -> {});
-        replica.hold(List.of(new HeldVersion(VERSION, base, CUT, CUT)));
+        replica.hold(List.of(new HeldVersion(VERSION, new Layers(stream, null, Layers.Beneath.of(base, CUT)), CUT)));
         replica.markCaughtUp();
         Catalog catalog = new Catalog();
         catalog.publish(

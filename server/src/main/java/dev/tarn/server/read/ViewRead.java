@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ViewRead {
     private final ViewFunction function;
     private final ExcerptReader excerpts;
+    private final List<String> fields;
     private int excerptBytes;
 
     ViewRead(DatasetView dataset, View view, MathChoice math, ExcerptReader excerpts, int keys) {
@@ -21,7 +22,7 @@ final class ViewRead {
                 ? dataset.codec().view(view, math.get())
                 : dataset.codec().view(view);
         this.excerpts = excerpts;
-        List<String> fields = switch (view) {
+        fields = switch (view) {
             case View.Score score -> List.of(score.field());
             case View.Fields named -> named.names();
         };
@@ -40,6 +41,10 @@ final class ViewRead {
         ByteBuffer excerpt = excerpts.excerpt();
         excerptBytes = excerpt.remaining();
         return function.applyToExcerpt(excerpt);
+    }
+
+    List<String> fields() {
+        return fields;
     }
 
     int excerptBytes() {

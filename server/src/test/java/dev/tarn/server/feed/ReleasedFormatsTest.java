@@ -11,20 +11,23 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.OffsetBlock;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
-import dev.tarn.store.StreamEntry;
+import dev.tarn.store.LookupBatch.Care;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +65,9 @@ class ReleasedFormatsTest {
             }
         }
         assertThat(paths)
-                .filteredOn(path -> Files.isRegularFile(original.resolve(path)))
+                .as("all but the stream's segments, which are rewritten")
+                .filteredOn(path -> Files.isRegularFile(original.resolve(path))
+                        && !path.toString().endsWith(".seg"))
                 .allSatisfy(path -> assertThat(copy.resolve(path)).hasSameBinaryContentAs(original.resolve(path)));
     }
 
@@ -87,23 +92,27 @@ class ReleasedFormatsTest {
                 Base base = Base.open(dir.resolve("base"))) {
             base.append(0, blocks.build());
             base.seal(members.getPushes(0).getManifest(), 0);
-            assertThat(new StreamWriter(stream).write(records(release, "stream"), new RecordScreen(members, 0), true))
+            assertThat(new StreamWriter(stream, () -> members, SEGMENT_BYTES)
+                            .write(records(release, "stream"), new RecordScreen(members, 0), true))
                     .isEqualTo(new StreamWriter.Written(StreamWriter.Obstacle.NONE, List.of()));
             assertRows(members, stream, base);
         }
     }
 
-    private static void assertRows(Dataset members, StreamStore stream, Base base) {
-        Version version = States.currentVersion(members);
+    private void assertRows(Dataset members, StreamStore stream, Base base) {
         DatasetCodec codec = DatasetCodec.of(members);
-        VersionReader reader =
-                new VersionReader(stream, new HeldVersion(version.getNumber(), base, version.getCut(0), 0));
-        Stream<String> rows = Stream.of("1", "2", "3", "4").map(text -> {
-            byte[] key = text.getBytes(UTF_8);
-            StreamEntry entry = stream.get(key);
-            byte[] value = entry == null ? reader.inBase(key) : reader.value(entry, stream.state(), codec);
-            return value == null ? "absent" : codec.values().toRecord(value).toString();
-        });
+        Beneath beneath = Beneath.of(base, States.currentVersion(members).getCut(0));
+        List<String> rows;
+        try (DeltaStore deltas = DeltaStore.open(dir.resolve("deltas"), stream, beneath, Sizes.DEFAULT)) {
+            new StreamWriter(stream, () -> members, SEGMENT_BYTES).attach(deltas);
+            RowReader reader = new RowReader(deltas.layers(), codec, Care.TRUSTING);
+            rows = Stream.of("1", "2", "3", "4")
+                    .map(key -> Optional.ofNullable(
+                                    reader.read(key.getBytes(UTF_8)).value())
+                            .map(value -> codec.values().toRecord(value).toString())
+                            .orElse("absent"))
+                    .toList();
+        }
         assertThat(rows)
                 .containsExactly(
                         "{\"name\": \"pushed\", \"size\": 1}",

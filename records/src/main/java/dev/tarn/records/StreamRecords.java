@@ -1,0 +1,85 @@
+package dev.tarn.records;
+
+import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.proto.StreamRecordOrBuilder;
+import dev.tarn.protocol.Limits;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** What makes a record of the stream log sound. A writer refuses all that a replica would skip. */
+public final class StreamRecords {
+    /** The newest. */
+    public static final int FORMAT = 2;
+
+    /** Changes no key. */
+    public static final StreamRecord HEARTBEAT =
+            StreamRecord.newBuilder().setFormat(1).setHeartbeat(true).build();
+
+    private StreamRecords() {}
+
+    /** The lowest that can say what the record does, which is the one that it must state. */
+    public static int formatOf(StreamRecordOrBuilder record) {
+        boolean merges = record.hasAdd() || record.hasAppend() || record.hasEventMs() || record.hasOrder();
+        return merges || !record.getIdBytes().isEmpty() ? FORMAT : 1;
+    }
+
+    /** The schema that a write names, if any. */
+    public static OptionalInt schemaId(StreamRecord record, DatasetCodec codec) {
+        if (codec.isBytes() || record.hasDelete()) {
+            return OptionalInt.empty();
+        }
+        return OptionalInt.of(
+                record.hasPut()
+                        ? ValueCodec.schemaId(record.getPut().asReadOnlyByteBuffer())
+                        : fields(record).getSchemaId());
+    }
+
+    public static int valueBytes(StreamRecord record) {
+        return record.getPut().size() + fields(record).getSerializedSize();
+    }
+
+    /** Throws unless a write is within the limits, and fits the schema that it names. */
+    public static void validate(StreamRecord record, DatasetCodec codec) {
+        Limits.checkKeyLength(record.getKey().size());
+        Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);
+        Limits.check("A value's size in bytes", record.getPut().size(), Limits.VALUE_BYTES);
+        if (record.hasEventMs() && !record.hasAdd() && !record.hasAppend()) {
+            throw new Misfit("Only an add or an append has an event time");
+        }
+        if (record.hasOrder() && !record.hasDelete()) {
+            throw new Misfit("Only a delete has its order apart from its fields");
+        }
+        switch (record.getChangeCase()) {
+            case PUT -> codec.values().validate(record.getPut().asReadOnlyByteBuffer());
+            case SET -> codec.updates().validate(record.getSet());
+            case ADD -> codec.updates().validateAmounts(record.getAdd());
+            case APPEND -> {
+                if (record.getKeepLast() < 1) {
+                    throw new Misfit("An append must keep at least one item, not " + record.getKeepLast());
+                }
+                Limits.check("The number of items that an append keeps", record.getKeepLast(), Limits.KEEP_LAST);
+                codec.updates().validateItems(record.getAppend());
+            }
+            case DELETE, HEARTBEAT, CHANGE_NOT_SET -> {}
+        }
+    }
+
+    /** Where a sound put, set or delete ranks by an order column, if it says. */
+    public static OptionalLong order(StreamRecord record, String column, DatasetCodec codec) {
+        FieldUpdates set = record.getSet();
+        if (set.containsFields(column)) {
+            return codec.orderColumn(column)
+                    .ofField(set.getSchemaId(), set.getFieldsOrThrow(column).asReadOnlyByteBuffer());
+        }
+        if (record.hasPut()) {
+            return codec.orderColumn(column).ofValue(record.getPut().asReadOnlyByteBuffer());
+        }
+        return record.hasOrder() ? OptionalLong.of(record.getOrder()) : OptionalLong.empty();
+    }
+
+    /** Those of a set, an add or an append, else none. */
+    public static FieldUpdates fields(StreamRecord record) {
+        return record.hasAdd() ? record.getAdd() : record.hasAppend() ? record.getAppend() : record.getSet();
+    }
+}

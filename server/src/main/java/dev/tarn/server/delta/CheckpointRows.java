@@ -1,0 +1,134 @@
+package dev.tarn.server.delta;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.Part;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamState;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+
+/**
+ * Makes one partition's {@link Checkpoint}: what a version's writes below a later cut come to. It folds them anew from
+ * the replica's segments, into a scratch store, while the stream goes on. So each write counts once, either here or
+ * after the cut.
+ *
+ * <p>A key that has been put or deleted since the cut may be left out, and a field that has been set again. A replica
+ * must therefore have reached the position at which the writing ended. It blocks, and is for one thread at a time.
+ */
+public final class CheckpointRows implements AutoCloseable {
+    private final Layers live;
+    private final Dataset dataset;
+    private final long mark;
+    private final long cut;
+    private final int inlineBytes;
+    private final DeltaStore scratch;
+    private final RowReader reader;
+    private final StreamedKeys keys;
+    private final Queue<StreamEntry> entries = new ArrayDeque<>();
+    private final Queue<PendingPart> parts = new ArrayDeque<>();
+    private boolean folded;
+    private long addedKeys;
+
+    private record PendingPart(byte[] key, int number, Part source) {}
+
+    /** @param directory for the scratch store, which closing deletes */
+    public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Path directory, Sizes sizes) {
+        this.live = live;
+        this.dataset = dataset;
+        this.cut = cut;
+        mark = pushId;
+        inlineBytes = DeltaStore.inlineBytes(sizes);
+        scratch = DeltaStore.open(directory, live.stream(), live.beneath(), sizes);
+        reader = new RowReader(scratch.layers(), DatasetCodec.of(dataset), Care.TRUSTING);
+        keys = new StreamedKeys(scratch.layers(), cut, sizes.bulkChunk());
+    }
+
+    /** Does a bounded piece of the work, which gives at most one key and value. False if all was done. */
+    public boolean step(BiConsumer<byte[], byte[]> output) {
+        if (!folded) {
+            folded = !scratch.store().compact() && !scratch.catchUp(cut, dataset);
+        } else if (!parts.isEmpty()) {
+            PendingPart part = parts.remove();
+            output.accept(
+                    Checkpoint.partKey(mark, part.key(), part.number()),
+                    reader.load(part.key(), part.source()).toByteArray());
+        } else if (!entries.isEmpty()) {
+            write(entries.remove(), output);
+        } else {
+            return keys.step(entries::add);
+        }
+        return true;
+    }
+
+    /** Whether the next step reads a chunk, which takes much longer than the others. */
+    public boolean readsNext() {
+        return parts.isEmpty() && entries.isEmpty();
+    }
+
+    /** How many more keys there are with the checkpoint than without. */
+    public long addedKeys() {
+        return addedKeys;
+    }
+
+    private void write(StreamEntry entry, BiConsumer<byte[], byte[]> output) {
+        byte[] key = entry.key();
+        boolean pushed = reader.seemsPushed(key);
+        if (entry.kind() == Kind.PUT) {
+            addedKeys += pushed ? 0 : 1;
+            output.accept(
+                    key,
+                    entry.offset() < 0 ? entry.value() : live.beneath().coding().encode(entry.value()));
+            return;
+        }
+        Delta delta = withoutExpired(key, StoredWrites.delta(entry));
+        if (delta.getRow().hasPut()) {
+            try {
+                delta = delta.toBuilder()
+                        .setRow(StoredWrites.inline(reader.load(key, delta.getRow())))
+                        .build();
+            } catch (RowReader.Overwritten _) {
+                return;
+            }
+        }
+        boolean holdsData = delta.hasRow() || delta.getChangesCount() > 0;
+        boolean hidesRow = pushed && delta.getHidesBase();
+        addedKeys += holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
+        if (holdsData || hidesRow || delta.hasOrder()) {
+            output.accept(key, Checkpoint.deltaValue(mark, renumber(key, delta).toByteString()));
+        }
+    }
+
+    /** A delta that has expired by now, with no update since the cut, had expired for every write that follows it. */
+    private Delta withoutExpired(byte[] key, Delta delta) {
+        StreamState state = live.stream().state();
+        return Deltas.hasExpired(delta, state.clock()) && live.deltaOffset(key) < cut ? Deltas.expired(delta) : delta;
+    }
+
+    private Delta renumber(byte[] key, Delta delta) {
+        return Deltas.mapParts(delta, part -> {
+            if (part.hasInline() && part.getSize() <= inlineBytes) {
+                return part;
+            }
+            int number = parts.size();
+            parts.add(new PendingPart(key, number, part));
+            return part.toBuilder()
+                    .setNumber(number)
+                    .setOffset(delta.getOffset())
+                    .build();
+        });
+    }
+
+    @Override
+    public void close() {
+        scratch.store().delete();
+    }
+}

@@ -1,0 +1,221 @@
+package dev.tarn.server.delta;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.Part;
+import dev.tarn.proto.StoredWrite;
+import dev.tarn.protocol.Limits;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.FieldPart;
+import dev.tarn.records.OrderColumn;
+import dev.tarn.records.ValueCodec;
+import dev.tarn.store.FeedChunkBuilder;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The deltas that some writes change, on their way into one chunk. Each is written once, however many writes it took. */
+final class DeltaDraft {
+    /** Appended items are joined into parts of up to this size, each about twice the next, as runs are in an LSM tree. */
+    private static final int JOINED_BYTES = 1 << 20;
+
+    private final Layers layers;
+    private final Rules rules;
+    private final RowReader reader;
+    /** By rising offset. */
+    private final Map<ByteString, DeltaBuilder> changed = new LinkedHashMap<>();
+
+    private long bytes;
+    private long completeAt;
+
+    /**
+     * What folding needs to know of the dataset.
+     *
+     * @param inlineBytes a larger part lies apart from its delta
+     */
+    record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {}
+
+    DeltaDraft(Layers layers, Rules rules) {
+        this.layers = layers;
+        this.rules = rules;
+        reader = new RowReader(layers, rules.codec(), Care.TRUSTING);
+    }
+
+    boolean isEmpty() {
+        return changed.isEmpty();
+    }
+
+    /** About what it holds in memory. */
+    long bytes() {
+        return bytes;
+    }
+
+    /** The position by which the puts and deletes have arrived for whose sake it left writes out. */
+    long completeAt() {
+        return completeAt;
+    }
+
+    void add(StreamEntry entry) {
+        StoredWrite write = StoredWrites.write(entry);
+        if (write.hasEventMs() && write.getEventMs() < layers.beneath().eventsFromMs()) {
+            return;
+        }
+        ByteString key = ByteString.copyFrom(entry.key());
+        long lastPut = layers.stream().offsetOf(entry.key());
+        DeltaBuilder delta = changed.get(key);
+        if (lastPut < entry.offset() && (delta == null || delta.offset() < lastPut)) {
+            delta = new DeltaBuilder(before(entry.key()));
+        }
+        // The stream store may be ahead of this write.
+        long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());
+        if (delta == null || latest > entry.offset()) {
+            completeAt = Math.max(completeAt, latest + 1);
+        } else if (delta.apply(write)) {
+            changed.remove(key);
+            changed.put(key, delta);
+            bytes += entry.value().length;
+        }
+    }
+
+    private Delta before(byte[] key) {
+        StreamEntry entry = reader.find(key);
+        if (entry == null) {
+            Delta.Builder none = Delta.newBuilder().setOffset(-1);
+            byte[] pushed = rules.order() == null ? null : reader.pushedRow(key);
+            if (pushed != null) {
+                orderOf(ByteBuffer.wrap(pushed)).ifPresent(none::setOrder);
+            }
+            return none.build();
+        }
+        Delta.Builder delta = reader.delta(entry).toBuilder();
+        if (entry.kind() != Kind.DELTA && delta.hasRow()) {
+            orderOf(delta.getRow().getInline().asReadOnlyByteBuffer()).ifPresent(delta::setOrder);
+            // An ordered put is among the deltas, where this one will take its place.
+            boolean stays = rules.order() == null || entry.offset() < 0;
+            if (stays && delta.getRow().getSize() > rules.inlineBytes()) {
+                delta.getRowBuilder().setPut(true).setOffset(entry.offset());
+            }
+        }
+        Delta before = delta.build();
+        // Joining may write a list's last parts again.
+        bytes += before.getSerializedSize()
+                + before.getChangesList().stream()
+                        .flatMap(change -> change.getItemsList().stream())
+                        .mapToLong(items -> items.getValue().getSize())
+                        .filter(size -> size < JOINED_BYTES)
+                        .sum();
+        return before;
+    }
+
+    private OptionalLong orderOf(ByteBuffer row) {
+        OrderColumn order = rules.order();
+        if (order == null) {
+            return OptionalLong.empty();
+        }
+        FieldChanges.known(ValueCodec.schemaId(row), rules.codec());
+        return order.ofValue(row);
+    }
+
+    void writeTo(FeedChunkBuilder chunk) {
+        changed.forEach((key, builder) -> {
+            Delta.Builder shortened = builder.build().toBuilder();
+            shortened.getChangesBuilderList().forEach(change -> shortenItems(key, change));
+            Delta delta = shortened.build();
+            if (isPlainPut(delta)) {
+                chunk.add(key, delta.getOffset(), Kind.PUT, delta.getRow().getInline());
+            } else {
+                chunk.add(
+                        key,
+                        delta.getOffset(),
+                        Kind.DELTA,
+                        setApart(key, delta, chunk).toByteString());
+            }
+        });
+    }
+
+    /** Such a row is served as it is stored, and its order is read from it again when it is needed. */
+    private boolean isPlainPut(Delta delta) {
+        if (!delta.getRow().hasInline() || delta.getChangesCount() > 0 || delta.hasExpiresAtMs()) {
+            return false;
+        }
+        ByteBuffer row = delta.getRow().getInline().asReadOnlyByteBuffer();
+        return delta.hasOrder()
+                && isKnown(ValueCodec.schemaId(row))
+                && orderOf(row).equals(OptionalLong.of(delta.getOrder()));
+    }
+
+    private boolean isKnown(int schemaId) {
+        return schemaId <= rules.codec().schemas().newestId();
+    }
+
+    private Delta setApart(ByteString key, Delta delta, FeedChunkBuilder chunk) {
+        BitSet used = new BitSet();
+        Deltas.parts(delta).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
+        return Deltas.mapParts(delta, part -> {
+            if (!part.hasInline() || part.getSize() <= rules.inlineBytes()) {
+                return part;
+            }
+            int number = used.nextClearBit(0);
+            used.set(number);
+            chunk.add(key, delta.getOffset(), Kind.PART, StoredWrites.numbered(number, part.getInline()));
+            return part.toBuilder()
+                    .setNumber(number)
+                    .setOffset(delta.getOffset())
+                    .build();
+        });
+    }
+
+    /** Drops the appends that the list no longer shows, or that lie further back than any read reaches. */
+    private void shortenItems(ByteString key, FieldChange.Builder change) {
+        List<FieldValue> all = List.copyOf(change.getItemsList());
+        int first = all.size();
+        for (long count = 0, size = 0; first > 0 && count < change.getKeep() && size <= Limits.REQUEST_BYTES; ) {
+            count += all.get(--first).getCount();
+            size += all.get(first).getValue().getSize();
+        }
+        List<FieldValue> joined = new ArrayList<>();
+        for (FieldValue next : all.subList(first, all.size())) {
+            FieldValue last = next;
+            while (!joined.isEmpty() && shouldJoin(joined.getLast(), last)) {
+                last = join(key, joined.removeLast(), last, change.getKeep());
+            }
+            joined.add(last);
+        }
+        change.clearItems().addAllItems(joined);
+    }
+
+    private boolean shouldJoin(FieldValue earlier, FieldValue later) {
+        int size = earlier.getValue().getSize() + later.getValue().getSize();
+        boolean alike = earlier.getValue().getSize() <= 2 * later.getValue().getSize() && size <= JOINED_BYTES;
+        return (size <= rules.inlineBytes() || alike)
+                && earlier.getSchemaId() == later.getSchemaId()
+                && isKnown(later.getSchemaId());
+    }
+
+    private FieldValue join(ByteString key, FieldValue earlier, FieldValue later, int keep) {
+        FieldPart both = rules.codec()
+                .updates()
+                .concat(List.of(load(key, earlier), load(key, later)), keep)
+                .getFirst();
+        return later.toBuilder()
+                .setValue(StoredWrites.inline(ByteString.copyFrom(both.bytes())))
+                .setCount(Math.min(keep, earlier.getCount() + later.getCount()))
+                .build();
+    }
+
+    private FieldPart load(ByteString key, FieldValue items) {
+        ByteString array = reader.load(key.toByteArray(), items.getValue());
+        return new FieldPart(items.getSchemaId(), items.getName(), array.asReadOnlyByteBuffer());
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tarn.server.delta;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.FeedChunkBuilder;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamStore;
+import java.nio.file.Path;
+
+/**
+ * One cut's deltas, derived from a replica's stream store. They are kept in a store of the same kind, whose position
+ * says how far they reach, so a restart folds only what follows. One thread at a time folds, and it blocks.
+ */
+public final class DeltaStore implements AutoCloseable {
+    private static final int MAX_INLINE_BYTES = 512;
+
+    private final StreamStore store;
+    private final Layers layers;
+    private final Sizes sizes;
+    /** Ahead of the store's position if the last writes changed no delta. */
+    private long position;
+
+    private long completeAt;
+    private boolean closeBehind;
+
+    private DeltaStore(StreamStore store, Layers layers, Sizes sizes) {
+        this.store = store;
+        this.layers = layers;
+        this.sizes = sizes;
+        position = Math.max(layers.cut(), store.state().position());
+    }
+
+    /** What a crash has left ahead of the stream is cut off, and what it has left with gaps is started over. */
+    public static DeltaStore open(Path directory, StreamStore stream, Beneath beneath, Sizes sizes) {
+        long limit = stream.state().position();
+        StreamStore store = StreamStore.openUpTo(directory, sizes.segment(), limit);
+        if (!store.state().complete()) {
+            store.delete();
+            store = StreamStore.openUpTo(directory, sizes.segment(), limit);
+        }
+        return new DeltaStore(store, new Layers(stream, store, beneath), sizes);
+    }
+
+    public Layers layers() {
+        return layers;
+    }
+
+    public StreamStore store() {
+        return store;
+    }
+
+    /** Folds in some more of what the stream store holds below an offset. False if there was no more. */
+    public boolean catchUp(long end, Dataset dataset) {
+        position = layers.stream().nextWith(StoredWrites.FOLDED, position);
+        FeedChunk chunk = position < end ? layers.stream().readFeed(position, sizes.bulkChunk()) : null;
+        if (chunk != null) {
+            fold(chunk, Math.min(end, chunk.to()), dataset);
+        }
+        closeBehind = chunk == null || chunk.encoded().size() < sizes.bulkChunk();
+        return chunk != null;
+    }
+
+    /** Whether the last step was a short one, so that the stream can wait for the rest. */
+    public boolean isCloseBehind() {
+        return closeBehind;
+    }
+
+    /** Takes the chunk that the stream has just stored, once it has caught up. If this fails, it may be called again. */
+    public void fold(FeedChunk chunk, Dataset dataset) {
+        fold(chunk, chunk.to(), dataset);
+    }
+
+    private void fold(FeedChunk chunk, long end, Dataset dataset) {
+        completeAt = Math.max(completeAt, chunk.end().completeAt());
+        // Past the cut the version is no longer kept, though this server may not have heard so.
+        boolean kept = layers.stream().state().trim() <= layers.cut();
+        DeltaDraft draft = null;
+        for (StreamEntry entry : chunk.entries(StoredWrites.FOLDED)) {
+            if (kept && entry.offset() >= position && entry.offset() < end) {
+                draft = draft == null ? new DeltaDraft(layers, rules(dataset)) : draft;
+                draft.add(entry);
+                if (draft.bytes() >= sizes.liveChunk()) {
+                    write(draft, entry.offset() + 1);
+                    draft = null;
+                }
+            }
+        }
+        if (draft != null) {
+            write(draft, end);
+        }
+        position = Math.max(position, end);
+    }
+
+    private void write(DeltaDraft draft, long to) {
+        completeAt = Math.max(completeAt, draft.completeAt());
+        if (!draft.isEmpty()) {
+            FeedChunkBuilder chunk = new FeedChunkBuilder(store.state());
+            draft.writeTo(chunk);
+            store.apply(chunk.finishDerived(to, completeAt));
+        }
+        position = to;
+    }
+
+    private DeltaDraft.Rules rules(Dataset dataset) {
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        String orderBy = dataset.getSpec().getOrderBy();
+        return new DeltaDraft.Rules(codec, orderBy.isEmpty() ? null : codec.orderColumn(orderBy), inlineBytes(sizes));
+    }
+
+    static int inlineBytes(Sizes sizes) {
+        return Math.min(MAX_INLINE_BYTES, sizes.liveChunk() / 16);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tarn.server.delta;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.util.stream.Collectors.toCollection;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.ComposedValue;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
+import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.OffsetUpdates;
+import dev.tarn.proto.Part;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.RowEditor;
+import dev.tarn.records.ValueCodec;
+import dev.tarn.store.StoredWrites;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Lays a delta's changes over a row. */
+final class FieldChanges {
+    /** An empty string, bytes, array or map. */
+    private static final Part EMPTY = StoredWrites.inline(ByteString.copyFrom(new byte[1]));
+
+    private FieldChanges() {}
+
+    /** Null for a key that is absent, as it is while it lacks a required field. */
+    static byte @Nullable [] apply(
+            byte @Nullable [] row, List<FieldChange> changes, Function<Part, ByteString> load, DatasetCodec codec) {
+        if (row != null && codec.updates().isUnfinished(row, 0, row.length)) {
+            return changes.isEmpty() ? null : apply(null, afterUnfinished(row, changes), load, codec);
+        }
+        if (changes.isEmpty()) {
+            return row;
+        }
+        if (row != null) {
+            known(ValueCodec.schemaId(ByteBuffer.wrap(row)), codec);
+        }
+        RowEditor editor = codec.updates().edit(row == null ? null : ByteBuffer.wrap(row));
+        for (FieldChange change : changes) {
+            if (change.hasSet()) {
+                FieldValue set = change.getSet();
+                editor.set(known(set.getSchemaId(), codec), set.getName(), buffer(set, load));
+            }
+            for (FieldTotal total : change.getTotalsList()) {
+                editor.add(known(total.getSchemaId(), codec), total.getName(), WriteEncoder.amount(total));
+            }
+            for (FieldValue items : change.getItemsList()) {
+                editor.append(
+                        known(items.getSchemaId(), codec), items.getName(), buffer(items, load), change.getKeep());
+            }
+        }
+        return editor.build();
+    }
+
+    /** The delta with its large changes to other fields emptied, where their type has an empty value or a null. */
+    static Delta only(List<String> fields, Delta delta, DatasetCodec codec) {
+        int newest = codec.schemas().newestId();
+        Set<String> wanted = fields.stream().map(FieldChanges::caseless).collect(toCollection(HashSet::new));
+        for (Schema.Field field : codec.schemas().value(newest).getFields()) {
+            if (Stream.concat(Stream.of(field.name()), field.aliases().stream())
+                    .anyMatch(name -> wanted.contains(caseless(name)))) {
+                wanted.add(caseless(codec.updates().column(newest, field.name())));
+            }
+        }
+        Delta.Builder some = delta.toBuilder().clearChanges();
+        for (FieldChange change : delta.getChangesList()) {
+            FieldValue last = change.getItemsCount() > 0 ? change.getItemsList().getLast() : change.getSet();
+            if (last.getValue().getSize() == 0
+                    || wanted.contains(caseless(change.getColumn()))
+                    || wanted.contains(caseless(last.getName()))) {
+                some.addChanges(change);
+                continue;
+            }
+            Schema type = codec.schemas()
+                    .value(known(last.getSchemaId(), codec))
+                    .getField(last.getName())
+                    .schema();
+            switch (type.getType()) {
+                case STRING, BYTES, ARRAY, MAP ->
+                    some.addChanges(
+                            FieldChange.newBuilder().setSet(last.toBuilder().setValue(EMPTY)));
+                default -> {
+                    if (!type.isNullable() || some.getChangesCount() == 0) {
+                        some.addChanges(change);
+                    }
+                }
+            }
+        }
+        return some.build();
+    }
+
+    /** Returns the id, if this server knows that schema. */
+    static int known(int schemaId, DatasetCodec codec) {
+        if (schemaId > codec.schemas().newestId()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "This server doesn't know schema " + schemaId + " yet");
+        }
+        return schemaId;
+    }
+
+    /** A checkpoint of format 1 kept the fields of a key that lacked a required one. */
+    private static List<FieldChange> afterUnfinished(byte[] row, List<FieldChange> later) {
+        List<FieldChange> changes = new ArrayList<>();
+        for (OffsetUpdates set : StoredWrites.parse(
+                        ComposedValue.parser(), unsafeWrap(row).substring(1))
+                .getUpdatesList()) {
+            changes.addAll(StoredWrites.setting(set.getUpdates(), UnaryOperator.identity())
+                    .getChangesList());
+        }
+        changes.addAll(later);
+        return changes;
+    }
+
+    private static ByteBuffer buffer(FieldValue value, Function<Part, ByteString> load) {
+        return load.apply(value.getValue()).asReadOnlyByteBuffer();
+    }
+
+    private static String caseless(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+}

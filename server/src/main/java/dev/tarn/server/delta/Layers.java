@@ -1,0 +1,52 @@
+package dev.tarn.server.delta;
+
+import dev.tarn.protocol.batch.Coding;
+import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.Source;
+import dev.tarn.store.StreamStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stores that one version of a replica reads from. The later of a key's delta and its last put or delete counts,
+ * else what the checkpoint has, else its pushed row.
+ *
+ * @param deltas null if the stream has only plain puts and deletes
+ */
+public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath beneath) {
+    /**
+     * What a version has below its cut.
+     *
+     * @param base null for a version without a push
+     * @param eventsFromMs an add or an append of an earlier event is in the base already
+     */
+    public record Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
+        public static Beneath of(@Nullable Base base, long cut) {
+            return new Beneath(base, null, cut, Long.MIN_VALUE);
+        }
+
+        /** Of the base's rows and the checkpoint's alike. The first call for a base reads its first block. */
+        public Coding coding() {
+            return base == null ? Coding.PLAIN : base.coding();
+        }
+
+        /** The value that is stored in this form. */
+        public byte[] decode(byte[] stored) {
+            return Coding.mayBeCompressed(stored) ? coding().decode(stored) : stored;
+        }
+    }
+
+    public long cut() {
+        return beneath.cut();
+    }
+
+    /** Make it after noting the stream's position. */
+    public Source source() {
+        return new Source(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
+    }
+
+    /** The offset of the key's delta, or -1. */
+    public long deltaOffset(byte[] key) {
+        return deltas == null ? -1 : deltas.offsetOf(key);
+    }
+}

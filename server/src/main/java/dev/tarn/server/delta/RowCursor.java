@@ -1,0 +1,128 @@
+package dev.tarn.server.delta;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.Base;
+import dev.tarn.store.BaseScan;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamStore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one version of a replica at one position, in no order, while the replica goes on. It reads a snapshot, and
+ * holds about a chunk on the heap. It blocks, is for one thread at a time, and must be closed. Once the version is gone
+ * it throws UNAVAILABLE.
+ */
+public final class RowCursor implements AutoCloseable {
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final Layers snapshot;
+    private final DatasetCodec codec;
+    private final RowReader reader;
+    private final StreamedKeys streamed;
+    private final @Nullable BaseScan pushed;
+    private final Queue<StreamEntry> next = new ArrayDeque<>();
+
+    /** A key and its value. If {@code coded}, that is as a base stores it, perhaps compressed. */
+    public record Row(byte[] key, byte[] stored, boolean coded) {}
+
+    /** TOO_LARGE, for a row that no reply could hold. */
+    public static final class Oversized extends TarnException {
+        private static final long serialVersionUID = 1;
+
+        private final byte[] key;
+        private final long offset;
+
+        Oversized(StreamEntry delta, TarnException cause) {
+            super(ErrorCode.TOO_LARGE, cause.getMessage(), cause);
+            key = delta.key();
+            offset = StoredWrites.delta(delta).getOffset();
+        }
+
+        public byte[] key() {
+            return key;
+        }
+
+        /** Of the key's last write. */
+        public long offset() {
+            return offset;
+        }
+    }
+
+    /** Nothing may be applied to the version's stores during this call. */
+    public RowCursor(Layers live, DatasetCodec codec) {
+        this.codec = codec;
+        StreamStore deltas = live.deltas();
+        StreamStore stream = live.stream().snapshot();
+        try {
+            snapshot = new Layers(stream, deltas == null ? null : deltas.snapshot(), live.beneath());
+        } catch (RuntimeException e) {
+            stream.close();
+            throw e;
+        }
+        reader = new RowReader(snapshot, codec, Care.TRUSTING);
+        streamed = new StreamedKeys(snapshot, position(), STEP_BYTES);
+        Base base = live.beneath().base();
+        pushed = base == null ? null : new BaseScan(base);
+    }
+
+    public long position() {
+        return snapshot.stream().state().position();
+    }
+
+    /** Null at the end. It can go on after it has thrown {@link Oversized}. */
+    public @Nullable Row next() {
+        while (!next.isEmpty() || fetch()) {
+            StreamEntry entry = next.poll();
+            Row row = entry == null ? null : row(entry);
+            if (row != null) {
+                return row;
+            }
+        }
+        return null;
+    }
+
+    /** A row's whole value. */
+    public byte[] value(Row row) {
+        return row.coded() ? snapshot.beneath().decode(row.stored()) : row.stored();
+    }
+
+    private boolean fetch() {
+        return streamed.step(next::add)
+                || (pushed != null
+                        && pushed.step(STEP_BYTES, (key, stored) -> {
+                            if (!streamed.isStreamed(key) && !reader.isInCheckpoint(key)) {
+                                next.add(new StreamEntry(key, -1, Kind.PUT, stored));
+                            }
+                        }));
+    }
+
+    private @Nullable Row row(StreamEntry entry) {
+        if (entry.kind() == Kind.PUT) {
+            boolean absent = codec.updates().isUnfinished(entry.value(), 0, entry.value().length);
+            return absent ? null : new Row(entry.key(), entry.value(), entry.offset() < 0);
+        }
+        try {
+            byte[] value = reader.resolve(entry, snapshot.stream().state(), null, _ -> {})
+                    .value();
+            return value == null ? null : new Row(entry.key(), value, false);
+        } catch (TarnException e) {
+            throw e.code() == ErrorCode.TOO_LARGE ? new Oversized(entry, e) : e;
+        }
+    }
+
+    @Override
+    public void close() {
+        StreamStore deltas = snapshot.deltas();
+        if (deltas != null) {
+            deltas.close();
+        }
+        snapshot.stream().close();
+    }
+}

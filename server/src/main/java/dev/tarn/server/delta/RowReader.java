@@ -1,0 +1,186 @@
+package dev.tarn.server.delta;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.Part;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.Lookup;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamState;
+import dev.tarn.store.StreamStore;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Works out what keys read as in one version, on one thread. It throws what a {@link Lookup} does. */
+public final class RowReader {
+    /** A key's parts and its delta are indexed within microseconds of each other. */
+    private static final int MAX_TRIES = 20;
+
+    private static final long RETRY_NANOS = 20_000;
+
+    private final Layers layers;
+    private final DatasetCodec codec;
+    private final Lookup lookup;
+
+    /**
+     * What a key reads as.
+     *
+     * @param value null for an absent key
+     * @param position what a replica must have reached to give this answer or a later one
+     */
+    public record Resolved(byte @Nullable [] value, long position) {}
+
+    /** A later write has taken the place of the part that a delta names. */
+    static final class Overwritten extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Overwritten() {
+            super(null, null, false, false);
+        }
+    }
+
+    public RowReader(Layers layers, DatasetCodec codec, Care care) {
+        this.layers = layers;
+        this.codec = codec;
+        lookup = new Lookup(care);
+    }
+
+    public Resolved read(byte[] key) {
+        StreamState state = layers.stream().state();
+        StreamEntry entry = find(key);
+        return entry == null ? new Resolved(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
+    }
+
+    /**
+     * Throws UNAVAILABLE if the codec lacks a schema that it takes, and TOO_LARGE for a row that no reply could hold.
+     *
+     * @param found the key's delta, put or delete
+     * @param state the stream's from before that was looked up. A later one may have passed a write that renewed the key
+     * @param fields if the caller wants only these, the others of a row that is too large may come back empty
+     * @param beforeReading is told about how many bytes are to be read
+     */
+    public Resolved resolve(
+            StreamEntry found, StreamState state, @Nullable List<String> fields, IntConsumer beforeReading) {
+        StreamEntry entry = found;
+        for (int tries = 0; tries < MAX_TRIES && entry != null; tries++) {
+            try {
+                return resolve(entry.key(), delta(entry), state, fields, beforeReading);
+            } catch (Overwritten _) {
+                LockSupport.parkNanos(RETRY_NANOS);
+                entry = find(found.key());
+            }
+        }
+        throw new TarnException(ErrorCode.UNAVAILABLE, "The key's row keeps changing while it is read");
+    }
+
+    private Resolved resolve(
+            byte[] key, Delta found, StreamState state, @Nullable List<String> fields, IntConsumer beforeReading) {
+        boolean expired = found.getOffset() < state.position() && Deltas.hasExpired(found, state.clock());
+        Delta delta = expired ? Deltas.expired(found) : found;
+        // Only a replica that has come this far is sure to have seen the clock pass.
+        long position = expired ? state.position() : Math.max(1, delta.getOffset() + 1);
+        if (fields != null && size(delta) > Limits.REQUEST_BYTES / 2) {
+            delta = FieldChanges.only(fields, delta, codec);
+        }
+        long bytes = size(delta);
+        Limits.check("The size in bytes of a key's row", bytes, Limits.REQUEST_BYTES);
+        beforeReading.accept((int) bytes);
+        byte[] row = delta.getHidesBase()
+                ? delta.hasRow() ? load(key, delta.getRow()).toByteArray() : null
+                : inBase(key);
+        return new Resolved(FieldChanges.apply(row, delta.getChangesList(), part -> load(key, part), codec), position);
+    }
+
+    private static long size(Delta delta) {
+        return Deltas.parts(delta).stream().mapToLong(Part::getSize).sum();
+    }
+
+    /** The key's last delta, put or delete from the cut on, else what the checkpoint has of it. */
+    @Nullable
+    StreamEntry find(byte[] key) {
+        StreamStore deltas = layers.deltas();
+        StreamEntry entry =
+                deltas != null && deltas.offsetOf(key) > layers.stream().offsetOf(key)
+                        ? lookup.last(deltas, key, 0)
+                        : lookup.last(layers.stream(), key, layers.cut());
+        Checkpoint checkpoint = layers.beneath().checkpoint();
+        if (entry != null || checkpoint == null) {
+            return entry;
+        }
+        byte[] stored = lookup.inBase(layers.stream(), checkpoint.rows(), key);
+        return stored == null ? null : checkpoint.entry(key, stored);
+    }
+
+    Delta delta(StreamEntry entry) {
+        boolean coded = entry.kind() == Kind.PUT && entry.offset() < 0;
+        return StoredWrites.delta(
+                coded
+                        ? new StreamEntry(
+                                entry.key(), -1, Kind.PUT, layers.beneath().decode(entry.value()))
+                        : entry);
+    }
+
+    /** Throws {@link Overwritten}. */
+    ByteString load(byte[] key, Part part) {
+        if (part.hasInline()) {
+            return part.getInline();
+        }
+        if (part.getOffset() < layers.cut()) {
+            return loadFromCheckpoint(key, part);
+        }
+        StreamStore deltas = layers.deltas();
+        StreamEntry entry = part.hasPut() || deltas == null
+                ? lookup.last(layers.stream(), key, layers.cut())
+                : lookup.part(deltas, key, part.getNumber());
+        if (entry == null || entry.offset() != part.getOffset()) {
+            throw new Overwritten();
+        }
+        return entry.kind() == Kind.PUT ? unsafeWrap(entry.value()) : StoredWrites.afterNumber(entry);
+    }
+
+    private ByteString loadFromCheckpoint(byte[] key, Part part) {
+        Checkpoint checkpoint = layers.beneath().checkpoint();
+        byte[] stored = checkpoint == null
+                ? null
+                : lookup.inBase(
+                        layers.stream(),
+                        checkpoint.rows(),
+                        part.hasPut() ? key : Checkpoint.partKey(checkpoint.mark(), key, part.getNumber()));
+        if (stored == null) {
+            throw new TarnException(ErrorCode.CORRUPT, "A delta names a part that its checkpoint lacks");
+        }
+        return unsafeWrap(part.hasPut() ? layers.beneath().decode(stored) : stored);
+    }
+
+    byte @Nullable [] pushedRow(byte[] key) {
+        return FieldChanges.apply(inBase(key), List.of(), Part::getInline, codec);
+    }
+
+    boolean seemsPushed(byte[] key) {
+        Base base = layers.beneath().base();
+        return base != null && lookup.seemsInBase(layers.stream(), base, key);
+    }
+
+    boolean isInCheckpoint(byte[] key) {
+        Checkpoint checkpoint = layers.beneath().checkpoint();
+        return checkpoint != null && lookup.inBase(layers.stream(), checkpoint.rows(), key) != null;
+    }
+
+    private byte @Nullable [] inBase(byte[] key) {
+        Base base = layers.beneath().base();
+        byte[] stored = base == null ? null : lookup.inBase(layers.stream(), base, key);
+        return stored == null ? null : layers.beneath().decode(stored);
+    }
+}

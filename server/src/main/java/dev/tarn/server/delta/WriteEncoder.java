@@ -1,0 +1,119 @@
+package dev.tarn.server.delta;
+
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
+import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.StoredWrite;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.FieldPart;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.store.FeedChunkBuilder;
+import dev.tarn.store.LogClock;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
+import java.util.TreeMap;
+
+/**
+ * Turns sound records of the stream log into entries of about their own size. An entry depends on its record and the
+ * log's clock alone. All that needs a schema is done here, so that a follower never waits for one.
+ */
+public final class WriteEncoder {
+    private final DatasetCodec codec;
+    private final long ttlMs;
+    private final String orderBy;
+
+    public WriteEncoder(Dataset dataset) {
+        codec = DatasetCodec.of(dataset);
+        ttlMs = dataset.getSpec().getTtlMs();
+        orderBy = dataset.getSpec().getOrderBy();
+    }
+
+    /** Adds the entry for a record, which the clock has just seen. */
+    public void add(FeedChunkBuilder chunk, StreamRecord record, long offset, LogClock clock) {
+        long expiresAtMs = LongMath.saturatedAdd(clock.latestMs(), ttlMs);
+        ByteString key = record.getKey();
+        boolean ordered = !orderBy.isEmpty();
+        if (ordered || !(record.hasPut() || record.hasDelete())) {
+            StoredWrite.Builder write = StoredWrite.newBuilder().setMerges(record.hasAdd() || record.hasAppend());
+            Delta.Builder delta = delta(record).setOffset(offset);
+            if (ordered) {
+                // A write without one is applied, and leaves the row's as it is.
+                StreamRecords.order(record, orderBy, codec).ifPresent(delta::setOrder);
+            }
+            if (record.hasEventMs()) {
+                write.setEventMs(record.getEventMs());
+            }
+            if (ttlMs > 0) {
+                delta.setExpiresAtMs(expiresAtMs);
+                StoredWrites.setClock(write, clock);
+            }
+            StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered);
+        } else if (record.hasDelete()) {
+            chunk.add(key, offset, Kind.DELETE, ByteString.EMPTY);
+        } else if (ttlMs > 0) {
+            chunk.add(key, offset, Kind.EXPIRING_PUT, StoredWrites.numbered(expiresAtMs, record.getPut()));
+        } else {
+            chunk.add(key, offset, Kind.PUT, record.getPut());
+        }
+    }
+
+    private Delta.Builder delta(StreamRecord record) {
+        return switch (record.getChangeCase()) {
+            case PUT -> Delta.newBuilder().setHidesBase(true).setRow(StoredWrites.inline(record.getPut()));
+            case DELETE -> Delta.newBuilder().setHidesBase(true);
+            case SET -> StoredWrites.setting(record.getSet(), name -> column(record.getSet(), name));
+            case ADD -> adding(record.getAdd());
+            case APPEND -> appending(record.getAppend(), record.getKeepLast());
+            case HEARTBEAT, CHANGE_NOT_SET -> throw new IllegalArgumentException("Not a write");
+        };
+    }
+
+    private Delta.Builder adding(FieldUpdates amounts) {
+        Delta.Builder delta = Delta.newBuilder();
+        new TreeMap<>(amounts.getFieldsMap()).forEach((name, bytes) -> {
+            FieldTotal.Builder total =
+                    FieldTotal.newBuilder().setSchemaId(amounts.getSchemaId()).setName(name);
+            if (codec.updates().isWholeNumber(amounts.getSchemaId(), name)) {
+                total.setWhole(bytes.asReadOnlyByteBuffer().getLong());
+            } else {
+                total.setReal(bytes.asReadOnlyByteBuffer().getDouble());
+            }
+            delta.addChanges(
+                    FieldChange.newBuilder().setColumn(column(amounts, name)).addTotals(total));
+        });
+        return delta;
+    }
+
+    /** In the form of the amounts that it is the sum of. */
+    static ByteBuffer amount(FieldTotal total) {
+        ByteBuffer amount = ByteBuffer.allocate(Long.BYTES);
+        return total.hasWhole() ? amount.putLong(0, total.getWhole()) : amount.putDouble(0, total.getReal());
+    }
+
+    private Delta.Builder appending(FieldUpdates lists, int keepLast) {
+        Delta.Builder delta = Delta.newBuilder();
+        int schemaId = lists.getSchemaId();
+        new TreeMap<>(lists.getFieldsMap())
+                .forEach((name, items) -> delta.addChanges(FieldChange.newBuilder()
+                        .setColumn(column(lists, name))
+                        .setKeep(keepLast)
+                        .addItems(FieldValue.newBuilder()
+                                .setSchemaId(schemaId)
+                                .setName(name)
+                                .setValue(StoredWrites.inline(items))
+                                .setCount(codec.updates()
+                                        .count(new FieldPart(schemaId, name, items.asReadOnlyByteBuffer()))))));
+        return delta;
+    }
+
+    private String column(FieldUpdates fields, String name) {
+        return codec.updates().column(fields.getSchemaId(), name);
+    }
+}

@@ -1,0 +1,178 @@
+package dev.tarn.server.feed;
+
+import com.google.common.collect.ImmutableMap;
+import dev.tarn.proto.Dataset;
+import dev.tarn.server.delta.DeltaStore;
+import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.StreamStore;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A replica's deltas: one store for each push that it serves or may soon. A store is opened once the push's bases are
+ * whole, catches up from the replica's own segments in the background, and is then attached to the writer and
+ * <em>ready</em>. The loop says which are wanted, and one job at a time moves a step toward that.
+ */
+final class HostedDeltas {
+    private static final String DIRECTORY = "deltas";
+    private static final String SCRATCH = "scratch";
+    private static final long RETRY_MS = 1_000;
+
+    private final HostedReplica replica;
+    private final StreamStore stream;
+    private final StreamWriter writer;
+    private final Activity activity;
+    private final Resources resources;
+
+    /** On the loop, as is the flag. */
+    private Goal goal = new Goal(ImmutableMap.of(), Set.of());
+
+    private boolean working;
+
+    /** By push. The jobs replace these two, and any thread reads them. */
+    private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
+
+    private volatile ImmutableMap<Long, Layers> ready = ImmutableMap.of();
+    /** The jobs' own. */
+    private Optional<Set<Long>> sweptFor = Optional.empty();
+
+    /**
+     * @param wanted by push, the most urgent first
+     * @param kept the pushes whose files stay, though their bases may not be whole yet
+     */
+    record Goal(ImmutableMap<Long, Beneath> wanted, Set<Long> kept) {}
+
+    HostedDeltas(HostedReplica replica, StreamStore stream, StreamWriter writer, Activity activity) {
+        this.replica = replica;
+        this.stream = stream;
+        this.writer = writer;
+        this.activity = activity;
+        resources = replica.host().resources();
+    }
+
+    void aimAt(Goal next) {
+        if (!next.equals(goal)) {
+            goal = next;
+            work();
+        }
+    }
+
+    Optional<Layers> ready(long pushId) {
+        return Optional.ofNullable(ready.get(pushId))
+                .filter(layers -> layers.beneath().equals(goal.wanted().get(pushId)));
+    }
+
+    List<StreamStore> stores() {
+        return open.values().stream().map(DeltaStore::store).toList();
+    }
+
+    /** For a checkpoint's store. Those that a crash has left are deleted at the start. */
+    Path scratchDir(long id) {
+        return directory(SCRATCH).resolve(name(id));
+    }
+
+    /** Blocks. Call it once no job runs any more. */
+    void close() {
+        open.values().forEach(DeltaStore::close);
+    }
+
+    private void work() {
+        if (working) {
+            return;
+        }
+        working = true;
+        Goal aim = goal;
+        Map<Long, Layers> readyBefore = ready;
+        activity.when(
+                replica.change(activity, resources.slowWork(), () -> step(aim, replica.dataset())),
+                stepped -> {
+                    working = false;
+                    if (stepped || !aim.equals(goal)) {
+                        work();
+                    }
+                    if (!ready.equals(readyBefore)) {
+                        replica.basesChanged();
+                    }
+                },
+                failure -> activity.after(aim.equals(goal) ? RETRY_MS : 0, () -> {
+                    working = false;
+                    work();
+                    replica.basesChanged();
+                }));
+    }
+
+    /** False if the goal was reached already. */
+    private boolean step(Goal aim, Dataset dataset) {
+        open.forEach((pushId, deltas) -> {
+            if (!deltas.layers().beneath().equals(aim.wanted().get(pushId))) {
+                ready = without(ready, pushId);
+                open = without(open, pushId);
+                writer.detach(deltas);
+                deltas.close();
+            }
+        });
+        sweep(aim.kept());
+        for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
+            if (!ready.containsKey(wanted.getKey())) {
+                build(wanted.getKey(), wanted.getValue(), dataset);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void build(long pushId, Beneath beneath, Dataset dataset) {
+        DeltaStore deltas = open.get(pushId);
+        if (deltas == null) {
+            deltas = DeltaStore.open(directory(DIRECTORY).resolve(name(pushId)), stream, beneath, resources.sizes());
+            open = with(open, pushId, deltas);
+        }
+        deltas.catchUp(Long.MAX_VALUE, dataset);
+        if (deltas.isCloseBehind()) {
+            writer.attach(deltas);
+            ready = with(ready, pushId, deltas.layers());
+        }
+    }
+
+    /** Deltas can be made again, so an old control state can't cost more than time here. */
+    private void sweep(Set<Long> kept) {
+        ServerDisk disk = replica.host().disk();
+        if (sweptFor.isEmpty()) {
+            disk.discard(directory(SCRATCH));
+        }
+        if (!sweptFor.equals(Optional.of(kept))) {
+            List<String> names = kept.stream().map(HostedDeltas::name).toList();
+            String[] found = directory(DIRECTORY).toFile().list((_, name) -> !names.contains(name));
+            for (String name : found == null ? new String[0] : found) {
+                disk.discard(directory(DIRECTORY).resolve(name));
+            }
+            sweptFor = Optional.of(kept);
+        }
+    }
+
+    private Path directory(String name) {
+        return replica.host().disk().streamDir(replica.id()).resolve(name);
+    }
+
+    private static String name(long pushId) {
+        return HexFormat.of().toHexDigits(pushId);
+    }
+
+    private static <T> ImmutableMap<Long, T> with(Map<Long, T> map, long key, T value) {
+        return ImmutableMap.<Long, T>builder().putAll(map).put(key, value).buildOrThrow();
+    }
+
+    private static <T> ImmutableMap<Long, T> without(Map<Long, T> map, long key) {
+        Map<Long, T> rest = new LinkedHashMap<>(map);
+        rest.remove(key);
+        return ImmutableMap.copyOf(rest);
+    }
+}

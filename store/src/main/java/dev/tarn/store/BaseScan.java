@@ -1,0 +1,37 @@
+package dev.tarn.store;
+
+import dev.tarn.proto.BaseFeed;
+import dev.tarn.proto.OffsetBlock;
+import dev.tarn.protocol.batch.Block;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/** Goes through a sealed base a step at a time, in the order of its batch log. */
+public final class BaseScan {
+    private final Base base;
+    private final SealedBase sealed;
+    private long offset;
+
+    public BaseScan(Base base) {
+        this.base = base;
+        sealed = Objects.requireNonNull(base.readable());
+    }
+
+    /** Hands over about so many bytes of keys and stored values. False if there were no more. */
+    public boolean step(int maxBytes, BiConsumer<byte[], byte[]> action) {
+        if (offset >= sealed.endOffset()) {
+            return false;
+        }
+        BaseFeed feed = base.read(offset, maxBytes);
+        for (OffsetBlock logged : feed.getBlocksList()) {
+            if (logged.getOffset() < sealed.endOffset()) {
+                Block block = Block.parse(logged.getBlock().toByteArray());
+                if (sealed.attempts().contains(block.attempt())) {
+                    block.forEach(action);
+                }
+            }
+        }
+        offset = feed.getTo();
+        return true;
+    }
+}

@@ -1,0 +1,165 @@
+package dev.tarn.store;
+
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Pause;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A stream store's work in the background: it merges segments, and saves the index of those that are finished. One
+ * thread at a time takes a step, and holds the table's lock only briefly.
+ */
+final class Compactor {
+    /** With less free than this, or than a sixth of the disk if that is less, a little garbage is worth the work. */
+    private static final long AMPLE_ROOM_BYTES = 1L << 30;
+
+    private final StreamFiles files;
+    private final CompactionPolicy policy;
+    private final StreamTable table;
+    /** Merged already, but kept for the snapshots. Guarded by the table's lock, as is their count. */
+    private final List<Segment> retired = new ArrayList<>();
+
+    private int snapshots;
+    private volatile long writtenBytes;
+
+    Compactor(StreamFiles files, CompactionPolicy policy, StreamTable table) {
+        this.files = files;
+        this.policy = policy;
+        this.table = table;
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** The segments to merge next, or none. Call it holding the table's lock, like the three below. */
+    List<Segment> choose(long trim) {
+        List<Segment> trimmed = CompactionPolicy.trimmed(table.segments(), trim);
+        return trimmed.isEmpty() ? policy.choose(table, this::shortOfRoom) : trimmed;
+    }
+
+    boolean hasChores() {
+        return withoutHints().isPresent() || (snapshots == 0 && !retired.isEmpty());
+    }
+
+    void countSnapshots(int change) {
+        snapshots += change;
+    }
+
+    void close() {
+        retired.forEach(Segment::close);
+    }
+
+    /** False if there was nothing to do. */
+    boolean doChores() {
+        boolean deleted = deleteRetired();
+        Optional<Segment> finished = withoutHints();
+        finished.ifPresent(segment -> {
+            sync(List.of(segment));
+            SegmentHints.write(segment, table.hasher, table.index().keys());
+        });
+        return deleted || finished.isPresent();
+    }
+
+    /** Nothing more may be appended to the run. */
+    void merge(List<Segment> run, long trim) {
+        long from = run.getFirst().from;
+        FrameFile draft = new FrameFile(files.draft(), from);
+        Path target = files.newSegment(from);
+        Segment.Summary summary;
+        try {
+            summary = new SegmentMerger(table, draft, trim, policy.chunkBytes()).merge(run);
+            // Else a power loss could take the entries that replace the dropped ones.
+            sync(table.segments().stream()
+                    .filter(segment -> !run.contains(segment))
+                    .toList());
+            Disk.publish(draft.path(), target);
+        } catch (RuntimeException e) {
+            Disk.delete(draft.path());
+            Disk.delete(target);
+            throw e;
+        }
+        install(run, draft.movedTo(target), summary);
+        deleteRetired();
+    }
+
+    void sync(List<Segment> segments) {
+        boolean newFiles = false;
+        for (Segment segment : segments) {
+            long size = segment.file.size();
+            if (size > segment.syncedBytes) {
+                Disk.sync(segment.file.path());
+                newFiles |= segment.syncedBytes == 0;
+                segment.syncedBytes = size;
+            }
+        }
+        if (newFiles) {
+            Disk.sync(files.directory());
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread compacts.
+    private void install(List<Segment> run, FrameFile file, Segment.Summary summary) {
+        Segment merged;
+        synchronized (table) {
+            merged = table.register(run.getFirst().from, file, summary);
+        }
+        merged.syncedBytes = file.size();
+        try {
+            merged.map(file.size());
+        } catch (TarnException e) {
+            synchronized (table) {
+                table.unregister(merged);
+            }
+            merged.deleteFiles();
+            throw e;
+        }
+        relocate(merged);
+        synchronized (table) {
+            table.replace(run, merged);
+            retired.addAll(run);
+        }
+        writtenBytes += file.size();
+    }
+
+    private void relocate(Segment merged) {
+        try {
+            merged.forEachChunk((chunk, position) -> {
+                synchronized (table) {
+                    table.relocate(chunk, merged, position);
+                }
+                Pause.forReads();
+            });
+        } catch (TarnException e) {
+            // Some keys now point to a segment that the table doesn't list.
+            throw Failures.corrupt("A merged segment can't be read back: " + e.getMessage());
+        }
+    }
+
+    private boolean deleteRetired() {
+        List<Segment> unused;
+        synchronized (table) {
+            unused = snapshots == 0 ? List.copyOf(retired) : List.of();
+            retired.removeAll(unused);
+        }
+        unused.forEach(Segment::close);
+        unused.forEach(Segment::deleteFiles);
+        return !unused.isEmpty();
+    }
+
+    private Optional<Segment> withoutHints() {
+        List<Segment> segments = table.segments();
+        return segments.stream()
+                .limit(Math.max(0, segments.size() - 1))
+                .filter(segment -> segment.hintBytes == 0 && policy.isWorthHints(segment))
+                .findFirst();
+    }
+
+    private boolean shortOfRoom() {
+        File disk = files.directory().toFile();
+        return disk.getUsableSpace() < Math.min(AMPLE_ROOM_BYTES, disk.getTotalSpace() / 6);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tarn.store;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.LookupBatch.Result;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one entry of one store at a time, for one thread. It throws {@link Failed} and {@link Cold}. */
+public final class Lookup {
+    /** No stream entry reaches this cut. */
+    private static final long NO_STREAM = Long.MAX_VALUE;
+
+    private final LookupBatch batch = new LookupBatch();
+    private final Care care;
+
+    /** Thrown by a {@linkplain Care#WARY wary} look-up that would have to wait for the disk. */
+    public static final class Cold extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Cold() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** CORRUPT for damage, or UNAVAILABLE if the store is closed or trimmed past the cut. */
+    public static final class Failed extends TarnException {
+        private static final long serialVersionUID = 1;
+
+        private final transient @Nullable Base damagedBase;
+
+        Failed(ErrorCode code, String message, @Nullable Base damagedBase) {
+            super(code, message);
+            this.damagedBase = damagedBase;
+        }
+
+        /** Null if a stream store is damaged, or nothing is. */
+        public @Nullable Base damagedBase() {
+            return damagedBase;
+        }
+    }
+
+    public Lookup(Care care) {
+        this.care = care;
+    }
+
+    /** The key's last put, delete or delta, if that is at or above the cut. */
+    public @Nullable StreamEntry last(StreamStore store, byte[] key, long cut) {
+        read(key, new Source(store, null, cut));
+        return batch.streamOffset() < 0 ? null : batch.entry(0);
+    }
+
+    public @Nullable StreamEntry part(StreamStore deltas, byte[] key, int number) {
+        read(key, new Source(deltas, null, null, null, 0, OptionalLong.of(number)));
+        return batch.streamOffset() < 0 ? null : batch.entry(0);
+    }
+
+    /** As the base stores it. The stream is that of the base's replica. */
+    public byte @Nullable [] inBase(StreamStore stream, Base base, byte[] key) {
+        return read(key, new Source(stream, base, NO_STREAM)) == Result.FOUND ? batch.value() : null;
+    }
+
+    /** From the base's index alone, and so wrong for about one absent key in a billion. */
+    public boolean seemsInBase(StreamStore stream, Base base, byte[] key) {
+        locate(key, new Source(stream, base, NO_STREAM));
+        return batch.locatedBytes(0) > 0;
+    }
+
+    private void locate(byte[] key, Source source) {
+        batch.clear();
+        batch.add(key, 0, key.length, KeyHash.of(key), source);
+        batch.locate(care);
+    }
+
+    private Result read(byte[] key, Source source) {
+        locate(key, source);
+        if (care == Care.WARY && !batch.isResident(0)) {
+            throw new Cold();
+        }
+        Result result = batch.read(0);
+        return switch (result) {
+            case FOUND, ABSENT, DELTA -> result;
+            case CLOSED -> throw new Failed(ErrorCode.UNAVAILABLE, "The version's files are closed", null);
+            case CORRUPT -> throw new Failed(ErrorCode.CORRUPT, "An entry is damaged", batch.damagedBase(0));
+        };
+    }
+}
