@@ -76,15 +76,13 @@ public final class KafkaClients {
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    Consumer<byte[], byte[]> consumer(Lane lane, String region) {
+    Fetcher fetcher(Lane lane, String region) {
         Map<String, Object> settings = common(lane);
         settings.put(
                 ConsumerConfig.CLIENT_RACK_CONFIG,
                 cluster.kafka() == null ? region : cluster.kafka().rackOf(region));
-        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Integer.MAX_VALUE);
+        settings.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+        settings.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
         int cores = Runtime.getRuntime().availableProcessors();
         // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. The stream's records
         // gather for this long too, so a process with cores to spare fetches them more often.
@@ -98,7 +96,7 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return new Fetcher(new ConsumerConfig(settings));
     }
 
     /** For reading single records of many partitions, from their leaders. */

@@ -16,11 +16,8 @@ final class KafkaCursor implements Log.Cursor {
     private final Reader reader;
 
     // Only the reader's thread touches these.
-    long position;
-    int lastEpoch;
-    long restUntilNanos = System.nanoTime();
-    /** The leader must confirm the position before more is read. */
-    boolean unconfirmed;
+    final ReadPosition position;
+    final Route route = new Route();
 
     private List<LogRecord> buffer = new ArrayList<>();
     private long bufferedBytes;
@@ -32,8 +29,7 @@ final class KafkaCursor implements Log.Cursor {
     KafkaCursor(Reader reader, TopicPartition partition, long position, int lastEpoch) {
         this.reader = reader;
         this.partition = partition;
-        this.position = position;
-        this.lastEpoch = lastEpoch;
+        this.position = new ReadPosition(position, lastEpoch);
     }
 
     @Override
@@ -95,7 +91,7 @@ final class KafkaCursor implements Log.Cursor {
 
     synchronized boolean wantsRecords(boolean mayReadAhead, long nowNanos) {
         return failure == null
-                && nowNanos - restUntilNanos >= 0
+                && !route.isResting(nowNanos)
                 && (waiting != null || (mayReadAhead && bufferedBytes < READ_AHEAD_BYTES));
     }
 

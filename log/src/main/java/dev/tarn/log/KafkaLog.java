@@ -99,7 +99,7 @@ public final class KafkaLog implements Log {
                 return cursor.get();
             }
         }
-        Reader reader = new Reader(lane, () -> clients.consumer(lane, region));
+        Reader reader = new Reader(lane, () -> clients.fetcher(lane, region));
         candidates.add(reader);
         return reader.open(target, from, lastEpoch).orElseThrow();
     }

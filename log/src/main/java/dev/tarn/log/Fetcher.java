@@ -1,0 +1,356 @@
+package dev.tarn.log;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.RequestCompletionHandler;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches for many cursors, with one request under way to each broker. It stands on the layer below Kafka's consumer,
+ * which can't pick another copy when one is damaged, hides the markers of transactions, and unpacks without a limit.
+ * One thread owns it.
+ */
+final class Fetcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+    private static final Duration AFTER_ERROR = Duration.ofMillis(50);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    private final ConsumerConfig settings;
+    private final Metrics metrics = new Metrics();
+    private final Metadata metadata;
+    private final NetworkClient client;
+    private final Map<Integer, FetchSessionHandler> sessions = new HashMap<>();
+    private final Set<Integer> askedBrokers = new HashSet<>();
+    private final Set<KafkaCursor> askedFor = new HashSet<>();
+    /** Kafka's client would swallow what its callbacks throw. */
+    private final List<Runnable> answers = new ArrayList<>();
+
+    private Set<String> topics = Set.of();
+
+    Fetcher(ConsumerConfig settings) {
+        this.settings = settings;
+        LogContext context = new LogContext();
+        metadata =
+                new Metadata(
+                        settings.getLong(ConsumerConfig.RETRY_BACKOFF_MS_CONFIG),
+                        settings.getLong(ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
+                        settings.getLong(ConsumerConfig.METADATA_MAX_AGE_CONFIG),
+                        context,
+                        new ClusterResourceListeners()) {
+                    @Override
+                    protected MetadataRequest.Builder newMetadataRequestBuilder() {
+                        return MetadataRequest.Builder.forTopicNames(List.copyOf(topics), false);
+                    }
+                };
+        List<String> brokers = settings.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+        ClientUtils.maybeBootstrapMetadataSynchronously(settings, brokers, metadata);
+        client = ClientUtils.createNetworkClient(
+                settings,
+                brokers,
+                metrics,
+                "reader",
+                context,
+                new ApiVersions(),
+                Time.SYSTEM,
+                100,
+                metadata,
+                null,
+                null);
+    }
+
+    /** Asks for the wanted cursors' next records, and hands out what arrives within the time. */
+    void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
+        Set<String> named = new HashSet<>();
+        open.forEach(cursor -> named.add(cursor.partition.topic()));
+        if (!topics.containsAll(named)) {
+            metadata.requestUpdate(true);
+        }
+        topics = named;
+
+        Cluster cluster = metadata.fetch();
+        long nowNanos = System.nanoTime();
+        Map<Node, List<KafkaCursor>> byBroker = new LinkedHashMap<>();
+        for (KafkaCursor cursor : wanted) {
+            if (!askedFor.contains(cursor)) {
+                choose(cluster, cursor, nowNanos)
+                        .ifPresent(broker -> byBroker.computeIfAbsent(broker, unused -> new ArrayList<>())
+                                .add(cursor));
+            }
+        }
+        byBroker.forEach((broker, cursors) -> fetch(cluster, broker, cursors));
+
+        client.poll(time.toMillis(), Time.SYSTEM.milliseconds());
+        List<Runnable> arrived = List.copyOf(answers);
+        answers.clear();
+        arrived.forEach(Runnable::run);
+        try {
+            metadata.maybeThrowAnyException();
+        } catch (TopicAuthorizationException denied) {
+            open.stream()
+                    .filter(cursor -> denied.unauthorizedTopics().contains(cursor.partition.topic()))
+                    .forEach(Fetcher::failAsForbidden);
+        }
+    }
+
+    /** Any thread may call. */
+    void wakeUp() {
+        client.wakeup();
+    }
+
+    private Optional<Node> choose(Cluster cluster, KafkaCursor cursor, long nowNanos) {
+        PartitionInfo partition = cluster.partition(cursor.partition);
+        Optional<Node> broker = partition == null ? Optional.empty() : cursor.route.choose(partition, nowNanos);
+        if (broker.isEmpty()) {
+            metadata.requestUpdate(false);
+        } else if (!cursor.position.belongsTo(cluster.topicId(cursor.partition.topic()))) {
+            failAsLost(cursor);
+            return Optional.empty();
+        }
+        return broker;
+    }
+
+    private void fetch(Cluster cluster, Node broker, List<KafkaCursor> cursors) {
+        if (askedBrokers.contains(broker.id())) {
+            return;
+        }
+        if (!client.ready(broker, Time.SYSTEM.milliseconds())) {
+            if (NetworkClientUtils.isUnavailable(client, broker, Time.SYSTEM)) {
+                NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+                cursors.forEach(cursor -> retryElsewhere(cursor, broker));
+            }
+            return;
+        }
+        FetchSessionHandler session =
+                sessions.computeIfAbsent(broker.id(), id -> new FetchSessionHandler(new LogContext(), id));
+        FetchSessionHandler.Builder next = session.newBuilder(cursors.size(), false);
+        for (KafkaCursor cursor : cursors) {
+            next.add(cursor.partition, describe(cluster.topicId(cursor.partition.topic()), cursor));
+        }
+        FetchSessionHandler.FetchRequestData changes = next.build();
+        boolean detour = cursors.stream().anyMatch(cursor -> cursor.route.isDetour());
+        FetchRequest.Builder request = FetchRequest.Builder.forConsumer(
+                        ApiKeys.FETCH.latestVersion(),
+                        settings.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
+                        settings.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
+                        changes.toSend())
+                .setMaxBytes(settings.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG))
+                .metadata(changes.metadata())
+                .removed(changes.toForget())
+                .replaced(changes.toReplace())
+                .rackId(detour ? "" : settings.getString(ConsumerConfig.CLIENT_RACK_CONFIG));
+        askedBrokers.add(broker.id());
+        askedFor.addAll(cursors);
+        send(broker, request, response -> {
+            askedBrokers.remove(broker.id());
+            cursors.forEach(askedFor::remove);
+            fetched(broker, session, cursors, response);
+        });
+    }
+
+    /** With the last epoch, the broker says so if its log doesn't continue what the cursor has read. */
+    private FetchRequest.PartitionData describe(Uuid topicId, KafkaCursor cursor) {
+        return new FetchRequest.PartitionData(
+                topicId,
+                cursor.position.offset(),
+                FetchRequest.INVALID_LOG_START_OFFSET,
+                settings.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG),
+                metadata.currentLeader(cursor.partition).epoch,
+                Optional.of(cursor.position.lastEpoch()).filter(epoch -> epoch != LogRecord.NO_EPOCH));
+    }
+
+    private void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler then) {
+        long nowMs = Time.SYSTEM.milliseconds();
+        int timeoutMs = settings.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+        RequestCompletionHandler later = response -> answers.add(() -> then.onComplete(response));
+        client.send(client.newClientRequest(broker.idString(), request, nowMs, true, timeoutMs, later), nowMs);
+    }
+
+    private void fetched(Node broker, FetchSessionHandler session, List<KafkaCursor> cursors, ClientResponse answer) {
+        if (!(answer.responseBody() instanceof FetchResponse response)) {
+            session.handleError(Errors.NETWORK_EXCEPTION.exception());
+            cursors.forEach(cursor -> retryElsewhere(cursor, broker));
+            return;
+        }
+        short version = answer.requestHeader().apiVersion();
+        if (!session.handleResponse(response, version)) {
+            metadata.requestUpdate(false);
+            cursors.forEach(cursor -> cursor.route.rest(AFTER_ERROR));
+            return;
+        }
+        Map<TopicPartition, FetchResponseData.PartitionData> parts =
+                response.responseData(session.sessionTopicNames(), version);
+        boolean hadRoom = parts.values().stream().allMatch(part -> FetchResponse.recordsSize(part) == 0);
+        long room = KafkaLayout.MAX_BATCH_BYTES;
+        for (KafkaCursor cursor : cursors) {
+            FetchResponseData.PartitionData part = parts.get(cursor.partition);
+            if (part != null && isServed(cursor, broker, part)) {
+                ReadPosition.Decoded decoded =
+                        cursor.position.advance((MemoryRecords) FetchResponse.recordsOrFail(part), room);
+                room -= decoded.unpackedBytes();
+                // A wrong length can hide the rest of a segment from its own broker.
+                boolean withheld = hadRoom && part.highWatermark() > cursor.position.offset();
+                if (decoded.fault() != ReadPosition.Fault.NONE || withheld) {
+                    readAnotherCopy(cursor, broker, decoded.fault() == ReadPosition.Fault.GAP);
+                } else if (!decoded.records().isEmpty()) {
+                    cursor.deliver(decoded.records());
+                }
+            }
+        }
+    }
+
+    /** Deals with every answer but records. */
+    private boolean isServed(KafkaCursor cursor, Node broker, FetchResponseData.PartitionData part) {
+        Errors error = Errors.forCode(part.errorCode());
+        if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
+            failAsForbidden(cursor);
+        } else if (error == Errors.CORRUPT_MESSAGE || error == Errors.UNKNOWN_SERVER_ERROR) {
+            readAnotherCopy(cursor, broker, false);
+        } else if (error == Errors.OFFSET_OUT_OF_RANGE && leads(broker, cursor)) {
+            askForStart(cursor, broker);
+        } else if (FetchResponse.isDivergingEpoch(part) && leads(broker, cursor)) {
+            failAsLost(cursor);
+        } else if (error != Errors.NONE || FetchResponse.isDivergingEpoch(part)) {
+            metadata.requestUpdate(false);
+            cursor.route.askLeader(broker.id());
+            cursor.route.rest(AFTER_ERROR);
+        } else if (FetchResponse.isPreferredReplica(part)) {
+            cursor.route.follow(part.preferredReadReplica());
+            if (metadata.fetch().nodeById(part.preferredReadReplica()) == null) {
+                metadata.requestUpdate(false);
+                cursor.route.rest(AFTER_ERROR);
+            }
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private boolean leads(Node broker, KafkaCursor cursor) {
+        return metadata.currentLeader(cursor.partition)
+                .leader
+                .filter(leader -> leader.id() == broker.id())
+                .isPresent();
+    }
+
+    private void retryElsewhere(KafkaCursor cursor, Node unreachable) {
+        metadata.requestUpdate(false);
+        if (leads(unreachable, cursor)) {
+            cursor.route.rest(AFTER_ERROR);
+        } else {
+            cursor.route.avoid(unreachable.id());
+        }
+    }
+
+    /** One copy with a gap is damaged. If most have it, the records are gone. */
+    private void readAnotherCopy(KafkaCursor cursor, Node broker, boolean gap) {
+        PartitionInfo partition = metadata.fetch().partition(cursor.partition);
+        if (gap && partition != null && cursor.position.gapIn(broker.id()) > partition.replicas().length / 2) {
+            failAsLost(cursor);
+            return;
+        }
+        if (cursor.position.isFirstComplaint()) {
+            LOG.warn(
+                    "The copy of {} on {} is damaged at offset {}, so another is read",
+                    cursor.partition,
+                    broker,
+                    cursor.position.offset());
+        }
+        cursor.route.avoid(broker.id());
+    }
+
+    private void askForStart(KafkaCursor cursor, Node leader) {
+        cursor.route.rest(RETRY);
+        if (!client.ready(leader, Time.SYSTEM.milliseconds())) {
+            return;
+        }
+        ListOffsetsTopic topic = new ListOffsetsTopic()
+                .setName(cursor.partition.topic())
+                .setPartitions(List.of(new ListOffsetsPartition()
+                        .setPartitionIndex(cursor.partition.partition())
+                        .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP)));
+        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
+                        false, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(List.of(topic));
+        send(leader, request, answer -> {
+            if (answer.responseBody() instanceof ListOffsetsResponse offsets) {
+                explainOutOfRange(
+                        cursor, offsets.topics().get(0).partitions().get(0).offset());
+            }
+        });
+    }
+
+    private void explainOutOfRange(KafkaCursor cursor, long start) {
+        long offset = cursor.position.offset();
+        if (offset < start) {
+            cursor.fail(new TarnException(
+                    ErrorCode.NOT_FOUND, "Offset " + offset + " has been trimmed from " + cursor.partition));
+            return;
+        }
+        // This may be a deposed leader, which has not heard of the latest records.
+        metadata.requestUpdate(false);
+        if (cursor.position.isFirstComplaint()) {
+            LOG.warn(
+                    "Waiting for {} to reach offset {}, which has been read before. If this lasts, the log has lost records",
+                    cursor.partition,
+                    offset);
+        }
+    }
+
+    private static void failAsForbidden(KafkaCursor cursor) {
+        cursor.fail(new TarnException(ErrorCode.FORBIDDEN, "The user lacks the read right on the dataset"));
+    }
+
+    private static void failAsLost(KafkaCursor cursor) {
+        String message = "The log " + cursor.partition + " no longer holds what was read from it up to offset "
+                + cursor.position.offset();
+        LOG.error(message);
+        cursor.fail(new TarnException(ErrorCode.CORRUPT, message));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        metrics.close();
+    }
+}

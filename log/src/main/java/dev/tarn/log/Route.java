@@ -1,0 +1,83 @@
+package dev.tarn.log;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+
+/**
+ * Which copy a cursor reads. It asks the leader, which names the copy in the cursor's region while that is in sync. A copy
+ * that fails it is avoided. Both choices lapse, and it asks the leader again. One thread owns it.
+ */
+final class Route {
+    private static final long LAPSE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final int NONE = -1;
+
+    private final Set<Integer> avoided = new HashSet<>();
+    private int named = NONE;
+    private long lapseNanos = System.nanoTime();
+    private long restUntilNanos = System.nanoTime();
+
+    /** Empty while there is none to ask. */
+    Optional<Node> choose(PartitionInfo partition, long nowNanos) {
+        if (nowNanos - lapseNanos >= 0) {
+            reset();
+        }
+        if (named == NONE && avoided.isEmpty()) {
+            return Optional.ofNullable(partition.leader()).filter(leader -> !leader.isEmpty());
+        }
+        Optional<Node> chosen = Stream.of(
+                        Arrays.stream(partition.replicas()).filter(copy -> copy.id() == named),
+                        Stream.ofNullable(partition.leader()),
+                        Arrays.stream(partition.inSyncReplicas()),
+                        Arrays.stream(partition.replicas()))
+                .flatMap(copies -> copies)
+                .filter(copy -> !copy.isEmpty() && !avoided.contains(copy.id()))
+                .findFirst();
+        if (chosen.isEmpty()) {
+            reset();
+            rest(Duration.ofSeconds(1));
+        }
+        return chosen;
+    }
+
+    /** While it is, a leader must answer for itself. */
+    boolean isDetour() {
+        return !avoided.isEmpty();
+    }
+
+    void follow(int brokerId) {
+        named = brokerId;
+        lapseNanos = System.nanoTime() + LAPSE_NANOS;
+    }
+
+    /** For when a copy can't answer. If it was only a detour, another is tried. */
+    void askLeader(int failedBrokerId) {
+        if (isDetour()) {
+            avoided.add(failedBrokerId);
+        }
+        named = NONE;
+    }
+
+    void avoid(int brokerId) {
+        avoided.add(brokerId);
+        lapseNanos = System.nanoTime() + LAPSE_NANOS;
+    }
+
+    void rest(Duration time) {
+        restUntilNanos = System.nanoTime() + time.toNanos();
+    }
+
+    boolean isResting(long nowNanos) {
+        return nowNanos - restUntilNanos < 0;
+    }
+
+    private void reset() {
+        named = NONE;
+        avoided.clear();
+    }
+}
