@@ -1,17 +1,18 @@
 package dev.tarn.broker;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
-import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CompareDisks;
-import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.NodeReport;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -22,21 +23,22 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.security.Keyring;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,9 +59,13 @@ public final class BrokerNode implements RunningNode {
     private final Ticker ticker;
     private final Timekeeper timekeeper;
     private final Thread starter;
-    private volatile @Nullable EmbeddedKafka kafka;
-    private volatile boolean serving;
-    private volatile boolean ready;
+    private final NodeParts parts;
+    private final Health health;
+    /** For calls that read or write files. */
+    private final ExecutorService fileWork = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
+
+    private volatile @Nullable KafkaRunner runner;
     private volatile boolean closed;
 
     private BrokerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
@@ -70,18 +76,21 @@ public final class BrokerNode implements RunningNode {
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
         timekeeper = new Timekeeper(layout, node);
-        // Before the first write, since a second process for this node fails here.
-        server = RpcServer.start(cluster, node.listen(), node.guardPort(), this::answer);
         transport = new NettyTransport(cluster, 1);
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, followState()));
         }
         peers = new Peers(layout, node, transport);
+        health = new Health(node.name());
+        Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
+        parts = new NodeParts(layout, node, disk, new NodeDir(Path.of(node.dir())), files, copies, peers, health);
         ticker = new Ticker(
                 disk,
-                tick -> peers.tell(tick, this::heardFrom),
-                () -> kafka().map(EmbeddedKafka::metadataEnd).orElse(0L));
+                this::ticked,
+                stamp -> runner().map(run -> run.takeStock(stamp)).orElse(stamp));
         starter = Thread.ofPlatform().name("tarn-log-start").unstarted(this::joinOrHalt);
+        // Before the first write, since a second process for this node fails here.
+        server = RpcServer.start(cluster, node.listen(), node.guardPort(), this::answer);
     }
 
     /** Servers come last, for when the controllers are down. It ends when the transport closes. */
@@ -107,8 +116,17 @@ public final class BrokerNode implements RunningNode {
         } catch (IOException failure) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Can't use " + node.dir() + ": " + failure, failure);
         }
-        Gauge.builder("tarn.log.waiting", () -> broker.disk.isRunning() ? 0 : 1)
+        Gauge.builder("tarn.log.waiting", () -> broker.isWaiting() ? 1 : 0)
                 .description("1 while the node keeps Kafka stopped because its disk is unproven")
+                .register(metrics);
+        Gauge.builder("tarn.log.copies.damaged", broker.health::damagedCount)
+                .description("This node's copies of partitions that are damaged, and not yet repaired")
+                .register(metrics);
+        FunctionCounter.builder("tarn.log.repairs", broker.health, Health::repairs)
+                .description("Damaged copies that this node has repaired")
+                .register(metrics);
+        Gauge.builder("tarn.log.copies.refusing", () -> broker.refusals().size())
+                .description("This node's copies that have stopped following a leader which lacks saved records")
                 .register(metrics);
         Gauge.builder("tarn.log.copies.behind", () -> broker.copiesOutOfSync().orElse(null))
                 .description("This node's copies of partitions that are not in sync")
@@ -121,7 +139,7 @@ public final class BrokerNode implements RunningNode {
     /** Whether the node has caught up on every partition since it started, and votes if it is meant to. */
     @Override
     public boolean ready() {
-        return ready;
+        return !closed && runner().filter(KafkaRunner::isReady).isPresent();
     }
 
     private void joinOrHalt() {
@@ -138,112 +156,118 @@ public final class BrokerNode implements RunningNode {
     private void join() throws Exception {
         disk.update(stamp -> stamp);
         ticker.start();
-        boolean whole = new Guard(layout, node, disk, files, peers).admit();
-        disk.markRunning();
-        Time time = timekeeper.awaitTime();
-
-        EmbeddedKafka started =
-                new EmbeddedKafka(BrokerSettings.of(layout, node, files.dir(), cluster.security()), time);
-        kafka = started;
-        started.startVoter();
-        if (whole) {
-            files.vouch(awaitLastEpoch());
-        }
-        started.startBroker();
-        serving = true;
-        files.deleteStrays();
-
-        if (layout.voters().contains(node)) {
-            awaitVote(started.directoryId());
-        }
-        disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED));
-        while (started.copiesOutOfSync() > 0) {
-            Thread.sleep(Guard.POLL);
-        }
-        ready = true;
-    }
-
-    /** Asks the quorum rather than the disk, since a crash can come between a registration and any note of it. */
-    private long awaitLastEpoch() throws InterruptedException {
         while (true) {
-            Stream<BrokerMetadata> known = layout.voters().contains(node)
-                    ? describe(node).stream()
-                    : peers.ask().values().stream()
-                            .filter(DiskReport::hasMetadata)
-                            .map(DiskReport::getMetadata);
-            Optional<Long> epoch = known.map(BrokerMetadata::getBrokerEpoch).max(Long::compare);
-            if (epoch.isPresent()) {
-                return epoch.get();
+            boolean sound =
+                    new Guard(parts, () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport)).admit();
+            disk.setRunning(true);
+            EmbeddedKafka kafka = new EmbeddedKafka(
+                    BrokerSettings.of(layout, node, files.dir(), cluster.security()), timekeeper.awaitTime());
+            KafkaRunner started = new KafkaRunner(cluster, parts, kafka);
+            runner = started;
+            if (started.run(sound)) {
+                return;
             }
-            Thread.sleep(Guard.POLL);
-        }
-    }
-
-    private void awaitVote(Uuid directoryId) throws InterruptedException {
-        try (Admin admin = new KafkaClients(cluster).admin()) {
-            while (!votes(admin, directoryId)) {
-                Thread.sleep(Guard.POLL);
-            }
-        }
-    }
-
-    private static boolean votes(Admin admin, Uuid directoryId) throws InterruptedException {
-        try {
-            return admin.describeMetadataQuorum().quorumInfo().get().voters().stream()
-                    .anyMatch(voter -> voter.replicaDirectoryId().equals(directoryId));
-        } catch (ExecutionException noQuorum) {
-            return false;
+            disk.setRunning(false);
+            runner = null;
+            started.close();
         }
     }
 
     private CompletableFuture<Reply> answer(Call call) {
-        if (call.hasDescribeNode()) {
-            return CompletableFuture.completedFuture(Reply.newBuilder()
-                    .setNodeReport(NodeReport.newBuilder().setReady(ready).setClock(timekeeper.report()))
-                    .build());
-        }
-        if (!call.hasCompareDisks()) {
-            return CompletableFuture.failedFuture(new TarnException(ErrorCode.INVALID, "This is a log node"));
-        }
-        CompareDisks request = call.getCompareDisks();
-        NodeConfig caller = cluster.node(request.getNode());
-        DiskReport.Builder report = disk.report(caller.name(), request.getTick());
+        Reply.Builder reply = Reply.newBuilder();
+        return switch (call.getKindCase()) {
+            case DESCRIBE_NODE -> completedFuture(reply.setNodeReport(report()).build());
+            case COMPARE_DISKS ->
+                completedFuture(
+                        reply.setDiskReport(compare(call.getCompareDisks())).build());
+            case READ_COPY ->
+                supplyAsync(
+                        () -> reply.setCopyPart(parts.copies().read(call.getReadCopy()))
+                                .build(),
+                        fileWork);
+            case OVERRIDE_GUARD -> supplyAsync(() -> reply.setDone(override()).build(), fileWork);
+            default -> CompletableFuture.failedFuture(new TarnException(ErrorCode.INVALID, "This is a log node"));
+        };
+    }
+
+    private NodeReport.Builder report() {
+        return NodeReport.newBuilder()
+                .setReady(ready())
+                .setClock(timekeeper.report())
+                .setDisk(health.report().putAllRefusing(refusals()));
+    }
+
+    private DiskReport.Builder compare(CompareDisks request) {
+        // The caller may have been added since this node read its cluster file.
+        DiskReport.Builder report = disk.report(request.getNode(), request.getTick());
         kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
         if (request.getStarting()) {
-            describe(caller).ifPresent(report::setMetadata);
+            kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
+                    .ifPresent(report::setMetadata);
         }
-        return CompletableFuture.completedFuture(
-                Reply.newBuilder().setDiskReport(report).build());
+        return request.getWantsEnds() ? report.putAllEnds(parts.copies().ends()) : report;
+    }
+
+    private Nothing override() {
+        try {
+            KafkaRunner running = runner;
+            if (health.isWaiting()) {
+                parts.dir().override();
+            } else if (running != null) {
+                running.giveUpRefusals();
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return Nothing.getDefaultInstance();
+    }
+
+    private void ticked(long tick) {
+        peers.tell(tick, this::heardFrom);
+        kafka().ifPresent(EmbeddedKafka::shedIdleConnections);
     }
 
     private void heardFrom(NodeConfig voter, DiskReport report) {
-        if (serving && report.hasLeadsEpoch()) {
-            kafka().ifPresent(running -> running.followLeader(KafkaLayout.brokerId(voter), report.getLeadsEpoch()));
+        disk.witness(voter.name(), report.getTick());
+        if (report.hasLeadsEpoch()) {
+            serving().ifPresent(running -> running.followLeader(KafkaLayout.brokerId(voter), report.getLeadsEpoch()));
         }
     }
 
-    private Optional<BrokerMetadata> describe(NodeConfig broker) {
-        return kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(broker)));
+    private boolean isWaiting() {
+        return !disk.isRunning() || health.isWaiting();
+    }
+
+    private Map<String, String> refusals() {
+        return runner().map(KafkaRunner::refusals).orElse(Map.of());
     }
 
     private Optional<Long> copiesOutOfSync() {
-        return kafka().filter(_ -> serving).map(EmbeddedKafka::copiesOutOfSync);
+        return serving().flatMap(EmbeddedKafka::placement).map(Placement::copiesOutOfSync);
+    }
+
+    private Optional<EmbeddedKafka> serving() {
+        return runner().filter(KafkaRunner::isServing).map(KafkaRunner::kafka);
     }
 
     private Optional<EmbeddedKafka> kafka() {
-        return Optional.ofNullable(kafka);
+        return runner().map(KafkaRunner::kafka);
+    }
+
+    private Optional<KafkaRunner> runner() {
+        return Optional.ofNullable(runner);
     }
 
     @Override
     public void close() {
         closed = true;
-        ready = false;
         starter.interrupt();
         Uninterruptibles.joinUninterruptibly(starter, STOP_TIMEOUT);
-        kafka().ifPresent(EmbeddedKafka::close);
+        runner().ifPresent(KafkaRunner::close);
         ticker.close();
         timekeeper.close();
         server.close();
+        fileWork.shutdown();
         transport.close();
     }
 }

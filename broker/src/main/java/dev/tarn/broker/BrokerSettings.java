@@ -67,10 +67,9 @@ final class BrokerSettings {
         set("min.insync.replicas", layout.majority());
         set("unclean.leader.election.enable", false);
         set("auto.create.topics.enable", false);
-        // The guard checks a disk against this checkpoint.
-        set("replica.high.watermark.checkpoint.interval.ms", 500);
         set("log.retention.ms", -1);
         set("message.max.bytes", KafkaLayout.MAX_BATCH_BYTES);
+        set("max.decompressed.message.bytes", KafkaLayout.MAX_BATCH_BYTES);
     }
 
     private void failover(int rank) {
@@ -112,9 +111,13 @@ final class BrokerSettings {
         set("socket.send.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
         set("replica.socket.receive.buffer.bytes", KafkaLayout.SOCKET_BUFFER_BYTES);
+        set("socket.listen.backlog.size", 1024);
+        set("max.connections", ConnectionLimit.FOR_BROKER);
         set("max.incremental.fetch.session.cache.slots", 10_000);
         set("log.index.size.max.bytes", INDEX_BYTES);
         set("log.retention.check.interval.ms", 10_000);
+        set("log.initial.task.delay.ms", 10_000);
+        // Until then the renamed file shows that the segment was trimmed and not lost.
         set("log.segment.delete.delay.ms", 10_000);
         // No topic is compacted, and the cleaner would take 128 MiB of heap.
         set("log.cleaner.dedupe.buffer.size", 2 << 20);

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.copy.Inventory;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
@@ -68,8 +69,12 @@ final class Disk {
             // The original may have gone on to vote under this id.
             return isCopy ? stamp.setDirectoryId(Uuid.randomUuid().toString()) : stamp;
         }
-        if (!kafka.isFormatted() || kafka.metadataEnd() < stamp.getMetadataEnd()) {
-            return lost(stamp, "part of its metadata log is missing");
+        if (!kafka.isFormatted()
+                || (stamp.hasIdentityChecksum() && stamp.getIdentityChecksum() != kafka.identityChecksum())) {
+            return lost(stamp, "its meta.properties is missing or damaged");
+        }
+        if (kafka.votes() && !kafka.metadata().holds(stamp.getMetadataEnd())) {
+            return lost(stamp, "part of its metadata log is missing or damaged");
         }
         if (isCopy && phase == DiskPhase.DISK_REPLACED) {
             return lost(stamp, "it was copied while it was being rebuilt");
@@ -85,6 +90,14 @@ final class Disk {
         return stamp;
     }
 
+    Inventory inventory() {
+        return Inventory.parse(stamp.getInventory());
+    }
+
+    void updateInventory(UnaryOperator<Inventory> change) throws IOException {
+        update(next -> next.setInventory(change.apply(inventory()).toMessage()));
+    }
+
     /** Others see the change only once it is on disk. */
     synchronized void update(UnaryOperator<DiskStamp.Builder> change) throws IOException {
         DiskStamp next =
@@ -98,18 +111,24 @@ final class Disk {
         return running;
     }
 
-    void markRunning() {
-        running = true;
+    void setRunning(boolean running) {
+        this.running = running;
     }
 
-    /** Notes the caller's tick, which reaches the disk with the next update. */
+    /** It reaches the disk with the next update. */
+    long witness(String node, long tick) {
+        return witnessed.merge(node, tick, Math::max);
+    }
+
+    /** Witnesses the caller's tick. */
     DiskReport.Builder report(String caller, long tick) {
         DiskStamp current = stamp;
         return DiskReport.newBuilder()
                 .setPhase(current.getPhase())
                 .setRunning(running)
                 .setCopied(copied)
-                .setWitnessed(witnessed.merge(caller, tick, Math::max))
+                .setWitnessed(witness(caller, tick))
+                .setTick(current.getTick())
                 .setDirectoryId(current.getDirectoryId())
                 .putAllFounders(current.getFoundersMap());
     }

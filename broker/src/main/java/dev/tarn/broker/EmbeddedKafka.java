@@ -1,43 +1,47 @@
 package dev.tarn.broker;
 
-import com.google.common.primitives.Ints;
 import dev.tarn.proto.BrokerMetadata;
-import dev.tarn.proto.BrokerSet;
+import dev.tarn.proto.CompareDisks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import kafka.server.BrokerServer;
+import java.util.concurrent.Future;
+import kafka.cluster.Partition;
 import kafka.server.ControllerServer;
+import kafka.server.InitialFetchState;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.metadata.BrokerRegistration;
-import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.raft.RaftLog;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.server.network.BrokerEndPoint;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 
-/** Kafka's server, with its voter and its broker started one at a time so that the guard can act in between. */
+/** Kafka's server, with its part in the quorum and its broker started one at a time so that the guard can act in between. */
 final class EmbeddedKafka implements AutoCloseable {
     /** Handing over leadership needs a quorum, which is gone when the whole cluster stops at once. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -46,9 +50,10 @@ final class EmbeddedKafka implements AutoCloseable {
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
-    private final BrokerServer broker;
     private final @Nullable ControllerServer voter;
-    private volatile boolean voterStarted;
+    private final MetadataWatch metadata;
+    private volatile @Nullable GuardedBroker broker;
+    private volatile boolean quorumStarted;
 
     EmbeddedKafka(KafkaConfig config, Time time) {
         this.time = time;
@@ -67,33 +72,38 @@ final class EmbeddedKafka implements AutoCloseable {
                 QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
                 new StandardFaultHandlerFactory(),
                 ServerSocketFactory.INSTANCE);
-        broker = new BrokerServer(shared);
         voter = config.processRoles().contains(ProcessRole.ControllerRole)
                 ? new ControllerServer(shared, KafkaRaftServer.configSchema(), stored._2())
                 : null;
+        metadata = new MetadataWatch(
+                voter != null ? () -> {} : () -> shared.raftManager().raftLog().flush(false));
     }
 
     Uuid directoryId() {
         return directoryId;
     }
 
-    /** Does nothing on a plain broker. */
-    void startVoter() {
+    /** Starts to follow the metadata log, and to vote if this node does. */
+    void startQuorum() {
         if (voter != null) {
             voter.startup();
-            voterStarted = true;
+        } else {
+            shared.startForBroker();
         }
+        shared.loader().installPublishers(List.of(metadata)).join();
+        quorumStarted = true;
     }
 
     /** Returns once the broker has registered and serves. */
-    void startBroker() {
-        broker.startup();
+    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules) {
+        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules);
+        broker = started;
+        started.startup();
     }
 
     /** The epoch in which this node leads the quorum, if it does. */
     Optional<Integer> leadsEpoch() {
-        return raft().filter(_ -> voterStarted)
-                .map(KafkaRaftClient::leaderAndEpoch)
+        return raft().map(KafkaRaftClient::leaderAndEpoch)
                 .filter(current -> current.isLeader(id))
                 .map(LeaderAndEpoch::epoch);
     }
@@ -119,63 +129,105 @@ final class EmbeddedKafka implements AutoCloseable {
     }
 
     private Optional<KafkaRaftClient<?>> raft() {
-        return Optional.ofNullable(shared.raftManager()).map(manager -> manager.client());
+        return Optional.ofNullable(shared.raftManager())
+                .filter(_ -> quorumStarted)
+                .map(manager -> manager.client());
     }
 
-    /** The committed metadata, on a voter that has caught up with the quorum since it started. */
-    private Optional<MetadataImage> image() {
-        return voter != null && voterStarted
-                ? Optional.of(voter.metadataCache().currentImage()).filter(image -> !image.isEmpty())
-                : Optional.empty();
+    /** As far as this node has heard, which after a start may be long ago. */
+    Optional<Placement> placement() {
+        return metadata.image().map(image -> new Placement(image, id));
     }
 
-    /** How far a voter's metadata log is known to reach, or 0. */
-    long metadataEnd() {
-        return image().map(image -> image.offset() + 1).orElse(0L);
+    /** Only from a voter that has applied a record of the quorum's present epoch. */
+    Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
+        return raft().filter(_ -> voter != null)
+                .map(KafkaRaftClient::leaderAndEpoch)
+                .flatMap(current -> metadata.image()
+                        .filter(image -> image.highestOffsetAndEpoch().epoch() == current.epoch())
+                        .map(image -> new Placement(image, brokerId)
+                                .describe()
+                                .setForgotten(current.isLeader(id) && lacks(question))
+                                .build()));
     }
 
-    Optional<BrokerMetadata> describe(int brokerId) {
-        return image().map(image -> {
-            BrokerRegistration registration = image.cluster().broker(brokerId);
-            return BrokerMetadata.newBuilder()
-                    .setBrokerEpoch(registration == null ? -1 : registration.epoch())
-                    .addAllOtherHolders(partitions(image)
-                            .filter(partition -> holders(partition).anyMatch(holder -> holder == brokerId))
-                            .map(partition -> holders(partition)
-                                    .filter(holder -> holder != brokerId)
-                                    .sorted()
-                                    .boxed()
-                                    .toList())
-                            .distinct()
-                            .map(others ->
-                                    BrokerSet.newBuilder().addAllIds(others).build())
-                            .toList())
-                    .build();
-        });
+    /** What lies before the log's start can't be compared. */
+    private boolean lacks(CompareDisks committed) {
+        RaftLog log = shared.raftManager().raftLog();
+        if (committed.getMetadataEpoch() == 0 || committed.getMetadataEnd() <= log.startOffset()) {
+            return false;
+        }
+        OffsetAndEpoch end = log.endOffsetForEpoch(committed.getMetadataEpoch());
+        return end.epoch() != committed.getMetadataEpoch() || end.offset() < committed.getMetadataEnd();
     }
 
-    /** The brokers that Kafka would elect without looking at their logs. */
-    private static IntStream holders(PartitionRegistration partition) {
-        int[] eligible = Ints.concat(partition.isr, partition.elr);
-        return IntStream.of(eligible.length > 0 ? eligible : partition.lastKnownElr);
+    /** Once the broker has opened them all. */
+    Optional<List<UnifiedLog>> logs() {
+        return loadedBroker().map(loaded -> List.copyOf(loaded.logManager().allLogs()));
     }
 
-    /** How many of a started broker's copies are behind. */
-    long copiesOutOfSync() {
-        return partitions(broker.metadataCache().currentImage())
-                .filter(partition -> Ints.contains(partition.replicas, id) && !Ints.contains(partition.isr, id))
-                .count();
+    private Optional<GuardedBroker> loadedBroker() {
+        return Optional.ofNullable(broker)
+                .filter(started -> started.brokerMetadataPublisher() != null
+                        && started.brokerMetadataPublisher()
+                                        .firstPublishFuture()
+                                        .state()
+                                == Future.State.SUCCESS);
     }
 
-    private static Stream<PartitionRegistration> partitions(MetadataImage image) {
-        return image.topics().topicsById().values().stream().flatMap(topic -> topic.partitions().values().stream());
+    /** The one that the broker follows or leads in, or -1. */
+    int leaderEpoch(TopicPartition partition) {
+        return hosted(partition).map(Partition::getLeaderEpoch).orElse(-1);
+    }
+
+    private Optional<Partition> hosted(TopicPartition partition) {
+        return Optional.ofNullable(broker)
+                .flatMap(started ->
+                        OptionConverters.toJava(started.replicaManager().onlinePartition(partition)));
+    }
+
+    /** Returns where the log then ends. */
+    long truncateAnyway(TopicPartition partition, long offset) {
+        loadedBroker().orElseThrow().truncateAnyway(partition, offset);
+        return hosted(partition).orElseThrow().localLogOrException().logEndOffset();
+    }
+
+    /** Kafka would leave a partition that failed alone until its leader changed. */
+    void followAgain(TopicPartition partition) {
+        GuardedBroker running = loadedBroker().orElseThrow();
+        Partition copy = hosted(partition).orElseThrow();
+        UnifiedLog log = copy.localLogOrException();
+        OptionConverters.toJava(copy.leaderReplicaIdOpt())
+                .flatMap(leader -> running.metadataCache()
+                        .getAliveBrokerNode((Integer) leader, running.config().interBrokerListenerName()))
+                .map(leader -> new InitialFetchState(
+                        OptionConverters.toScala(log.topicId()),
+                        new BrokerEndPoint(leader.id(), leader.host(), leader.port()),
+                        copy.getLeaderEpoch(),
+                        log.logEndOffset()))
+                .ifPresent(from -> running.replicaManager()
+                        .replicaFetcherManager()
+                        .addFetcherForPartitions(CollectionConverters.asScala(Map.of(partition, from))));
+    }
+
+    void shedIdleConnections() {
+        if (voter != null && quorumStarted) {
+            ConnectionLimit.makeRoom(voter.socketServer(), ConnectionLimit.FOR_VOTER);
+        }
+        loadedBroker().ifPresent(loaded -> ConnectionLimit.makeRoom(loaded.socketServer(), ConnectionLimit.FOR_BROKER));
     }
 
     @Override
     public void close() {
-        broker.shutdown(HANDOVER_TIMEOUT);
+        quorumStarted = false;
+        GuardedBroker started = broker;
+        if (started != null) {
+            started.shutdown(HANDOVER_TIMEOUT);
+        }
         if (voter != null) {
             voter.shutdown();
+        } else {
+            shared.stopForBroker();
         }
     }
 }

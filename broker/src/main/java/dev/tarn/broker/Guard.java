@@ -1,18 +1,21 @@
 package dev.tarn.broker;
 
 import com.google.common.base.Stopwatch;
-import dev.tarn.log.KafkaLayout;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.proto.DiskInventory;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.TopicPartition;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,41 +23,68 @@ import org.slf4j.LoggerFactory;
 final class Guard {
     static final Duration POLL = Duration.ofMillis(100);
 
-    /** An operator makes this file to start on a disk that can't be proven. */
-    static final String OVERRIDE_FILE = "trust-this-disk";
-
     private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
-    private static final Duration QUIET_WAIT = Duration.ofSeconds(5);
+    private static final Duration POLL_SERVERS = Duration.ofSeconds(1);
 
-    private final KafkaLayout layout;
-    private final NodeConfig self;
+    private final NodeParts node;
     private final Disk disk;
     private final KafkaFiles files;
-    private final Peers peers;
-    private String lastReason = "";
+    private final Supplier<Testimony> servers;
 
-    Guard(KafkaLayout layout, NodeConfig self, Disk disk, KafkaFiles files, Peers peers) {
-        this.layout = layout;
-        this.self = self;
-        this.disk = disk;
-        this.files = files;
-        this.peers = peers;
+    Guard(NodeParts node, Supplier<Testimony> servers) {
+        this.node = node;
+        this.servers = servers;
+        disk = node.disk();
+        files = node.files();
     }
 
     /**
-     * Blocks until Kafka may start on the disk.
+     * Blocks until Kafka's quorum may start on the disk. Single copies may still need {@link Repairs}.
      *
-     * @return whether the disk has all that the node ever acknowledged, as opposed to having been formatted
+     * @return whether the disk is the one on which the node last ran, as opposed to an old or a new one
      */
     boolean admit() throws Exception {
+        inspect();
+        boolean sound = judge();
+        int identity = files.identityChecksum();
+        disk.update(stamp -> stamp.setIdentityChecksum(identity));
+        if (files.votes()) {
+            files.metadata().prepareVoter();
+        } else {
+            files.metadata().prepareObserver(disk.stamp().getMetadataEnd());
+        }
+        node.health().goingOn();
+        return sound;
+    }
+
+    private void inspect() throws IOException {
+        DiskStamp stamp = disk.stamp();
+        if (!stamp.hasInventory()
+                && stamp.getPhase() != DiskPhase.DISK_NEW
+                && stamp.getPhase() != DiskPhase.DISK_LOST) {
+            try {
+                Inventory adopted = files.inventoryFromCheckpoints();
+                disk.updateInventory(_ -> adopted);
+            } catch (KafkaStorageException unreadable) {
+                condemn("it has no inventory, and Kafka's checkpoint is unreadable", Map.of());
+            }
+        }
+        if (disk.stamp().hasInventory()) {
+            node.copies().inspectAll();
+        }
+    }
+
+    private boolean judge() throws Exception {
         Stopwatch waited = Stopwatch.createStarted();
-        while (!overridden()) {
-            Map<NodeConfig, DiskReport> reports = peers.ask();
-            switch (new Judge(layout, self, disk.stamp(), reports)
+        while (true) {
+            Map<NodeConfig, DiskReport> reports = node.peers().ask(disk.stamp());
+            switch (new Judge(node.layout(), node.self(), disk.stamp(), reports)
                     .decide(waited.elapsed().toMillis())) {
                 case Verdict.Found(Map<String, String> founders) -> {
                     files.format(founders);
-                    disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED).putAllFounders(founders));
+                    disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED)
+                            .setInventory(DiskInventory.getDefaultInstance())
+                            .putAllFounders(founders));
                     return false;
                 }
                 case Verdict.Rebuild _ -> {
@@ -62,68 +92,127 @@ final class Guard {
                     return false;
                 }
                 case Verdict.Keep _ -> {
-                    if (keep()) {
-                        return disk.stamp().getPhase() == DiskPhase.DISK_JOINED;
+                    return keep();
+                }
+                case Verdict.Doubt(List<String> absent) -> {
+                    Optional<String> objection = askServers();
+                    if (objection.isEmpty()) {
+                        skipEpochs();
+                        return keep();
+                    }
+                    if (trustOrPause("it needs " + absent + ": " + objection.get(), POLL_SERVERS, reports)) {
+                        return true;
                     }
                 }
+                case Verdict.Forgotten _ -> standAside();
                 case Verdict.Condemn(String cause) -> condemn(cause, reports);
-                case Verdict.Wait(String reason) -> pause(reason, waited.elapsed());
+                case Verdict.Wait(String reason) -> {
+                    if (trustOrPause(reason, POLL, reports)) {
+                        return true;
+                    }
+                }
             }
         }
-        return true;
     }
 
+    /** Copies that the inventory vouches for are kept, so only what they lack is fetched. */
     private void rebuild() throws Exception {
         LOG.info(
                 "{} copies the log from the others. Its disk: {}",
-                self.name(),
+                node.self().name(),
                 disk.stamp().getCause());
+        if (!disk.stamp().hasInventory()) {
+            Utils.delete(files.dir().toFile());
+            disk.update(stamp -> stamp.setInventory(DiskInventory.getDefaultInstance()));
+        }
+        node.copies().noteStarts();
         files.format(Map.of());
         disk.update(stamp -> afterLoss(stamp).setPhase(DiskPhase.DISK_REPLACED));
     }
 
-    private boolean keep() throws Exception {
-        Optional<TopicPartition> damaged = files.recover();
-        if (damaged.isPresent()) {
-            condemn("saved records are missing from " + damaged.get(), Map.of());
-        } else if (disk.stamp().getPhase() == DiskPhase.DISK_COPIED) {
+    private boolean keep() throws IOException {
+        if (disk.stamp().getPhase() == DiskPhase.DISK_COPIED) {
             disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED));
         }
-        return damaged.isEmpty();
+        return disk.stamp().getPhase() == DiskPhase.DISK_JOINED;
+    }
+
+    private Optional<String> askServers() {
+        Testimony testimony = servers.get();
+        Map<String, Long> ends = new HashMap<>(node.copies().ends());
+        node.peers().askForEnds().values().stream()
+                .filter(Judge::remembers)
+                .forEach(report -> report.getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max)));
+        return testimony.objection(node.self().region(), ends);
+    }
+
+    private void skipEpochs() throws IOException {
+        if (files.votes()) {
+            files.metadata().skipEpochs(disk.stamp().getMetadataEpoch());
+        }
     }
 
     private void condemn(String cause, Map<NodeConfig, DiskReport> reports) throws IOException {
-        long latest = reports.values().stream()
-                .mapToLong(DiskReport::getWitnessed)
-                .max()
-                .orElse(0);
-        disk.update(stamp -> Disk.lost(stamp, cause).setTick(Math.max(stamp.getTick(), latest)));
+        disk.update(stamp -> passWitnesses(Disk.lost(stamp, cause), reports));
+    }
+
+    private static DiskStamp.Builder passWitnesses(DiskStamp.Builder stamp, Map<NodeConfig, DiskReport> reports) {
+        return stamp.setTick(
+                reports.values().stream().mapToLong(DiskReport::getWitnessed).reduce(stamp.getTick(), Math::max));
     }
 
     /** Ticks are slower than milliseconds, so this passes what even a silent voter has witnessed. */
     private static DiskStamp.Builder afterLoss(DiskStamp.Builder stamp) {
         return stamp.setTick(Math.max(stamp.getTick(), System.currentTimeMillis()))
                 .clearCause()
-                .clearMetadataEnd();
+                .clearIdentityChecksum()
+                .clearMetadataEnd()
+                .clearMetadataEpoch();
     }
 
-    private boolean overridden() throws Exception {
-        Path file = Path.of(self.dir(), OVERRIDE_FILE);
-        if (!files.isFormatted() || !Files.deleteIfExists(file)) {
+    private void standAside() throws IOException, InterruptedException {
+        if (!node.dir().isOverridden()) {
+            pause(
+                    "the log has gone on without saved records that this disk holds, so its files are left as they are",
+                    POLL);
+            return;
+        }
+        LOG.warn("{} moves its files to kept/, as an operator asks", node.self().name());
+        node.dir().moveToKept(files.dir());
+        disk.update(stamp ->
+                Disk.lost(afterLoss(stamp), "an operator gave up its records").clearInventory());
+        node.copies().inspectAll();
+        node.dir().endOverride();
+    }
+
+    /** Returns whether an operator has overridden the wait. That takes a disk on which Kafka can start. */
+    private boolean trustOrPause(String reason, Duration time, Map<NodeConfig, DiskReport> reports) throws Exception {
+        if (!node.dir().isOverridden()) {
+            pause(reason, time);
             return false;
         }
-        LOG.warn("Starting on an unproven disk, as {} asks. Saved writes may be lost", file);
-        files.recover();
-        disk.update(stamp -> afterLoss(stamp).setPhase(DiskPhase.DISK_JOINED));
+        if (!files.isFormatted() || (files.votes() && !files.metadata().holds(0))) {
+            LOG.warn(
+                    "{} can't be overridden, since Kafka can't start on its disk",
+                    node.self().name());
+            node.dir().endOverride();
+            return false;
+        }
+        LOG.warn(
+                "{} starts on an unproven disk, as an operator asks. Saved writes may be lost",
+                node.self().name());
+        skipEpochs();
+        boolean inspected = disk.stamp().hasInventory();
+        disk.update(stamp -> afterLoss(passWitnesses(stamp, reports)).setPhase(DiskPhase.DISK_JOINED));
+        if (!inspected) {
+            inspect();
+        }
         return true;
     }
 
-    private void pause(String reason, Duration waited) throws InterruptedException {
-        if (waited.compareTo(QUIET_WAIT) > 0 && !reason.equals(lastReason)) {
-            String cause = disk.stamp().getCause();
-            LOG.warn("{} is waiting: {}{}", self.name(), reason, cause.isEmpty() ? "" : " (the disk: " + cause + ")");
-            lastReason = reason;
-        }
-        Thread.sleep(POLL);
+    private void pause(String reason, Duration time) throws InterruptedException {
+        String cause = disk.stamp().getCause();
+        node.health().waiting(cause.isEmpty() ? reason : reason + " (the disk: " + cause + ")");
+        Thread.sleep(time);
     }
 }

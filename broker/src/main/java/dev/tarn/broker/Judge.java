@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 final class Judge {
     /**
      * How long a disk with nothing against it waits for a silent voter. That voter may be the only witness of a
-     * rollback, but waiting for ever would make the loss of a region an outage.
+     * rollback, but waiting for ever would make the loss of a region an outage. So the servers are asked instead.
      */
     static final long GRACE_MS = 15_000;
 
@@ -47,10 +47,13 @@ final class Judge {
     }
 
     Verdict decide(long waitedMs) {
+        if (!names(otherVoters, report -> report.getMetadata().getForgotten()).isEmpty()) {
+            return new Verdict.Forgotten();
+        }
         if (stamp.getPhase() == DISK_LOST) {
             return judgeLost();
         }
-        List<String> accusers = names(otherVoters, report -> report.getWitnessed() > stamp.getTick());
+        List<String> accusers = names(otherNodes, report -> report.getWitnessed() > stamp.getTick());
         if (!accusers.isEmpty()) {
             String state = stamp.getPhase() == DISK_NEW ? "empty" : "an old copy";
             return new Verdict.Condemn("it is " + state + ", and " + accusers + " saw a later state");
@@ -96,21 +99,35 @@ final class Judge {
     }
 
     private Verdict judgeUnsuspected(long waitedMs) {
-        int witnesses =
-                names(otherVoters, Judge::remembers).size() + (layout.voters().contains(self) ? 1 : 0);
-        List<String> silent = silent(otherVoters);
-        if (silent.isEmpty() || (witnesses >= layout.majority() && waitedMs >= GRACE_MS)) {
+        List<String> absent = absentWitnesses();
+        // Any majority of voters has one that heard this disk's last ticks.
+        if (absent.isEmpty() || quorumIsSound()) {
             return new Verdict.Keep();
         }
-        return waitFor(silent, "they may know that this disk is old");
+        if (layout.voters().size() - absent.size() < layout.majority()
+                || (!silent(otherVoters).isEmpty() && waitedMs < GRACE_MS)) {
+            return waitFor(absent, "they may know that this disk is old");
+        }
+        return new Verdict.Doubt(absent);
+    }
+
+    /** An empty or old disk is no more a witness than a silent one. */
+    private List<String> absentWitnesses() {
+        return otherVoters.stream()
+                .filter(voter -> !reports.containsKey(voter) || !remembers(reports.get(voter)))
+                .map(NodeConfig::name)
+                .toList();
+    }
+
+    private boolean quorumIsSound() {
+        return names(otherVoters, report -> isSound(report) && report.hasMetadata())
+                        .size()
+                >= layout.majority();
     }
 
     /** Copies in several regions are a cluster that was moved. One alone is cheaper to rebuild than to prove. */
     private Verdict judgeCopied() {
-        List<String> missing = otherVoters.stream()
-                .filter(voter -> !reports.containsKey(voter) || !remembers(reports.get(voter)))
-                .map(NodeConfig::name)
-                .toList();
+        List<String> missing = absentWitnesses();
         if (!missing.isEmpty()) {
             return waitFor(missing, "this disk is a copy, and only their disks can show whether it is old");
         }
@@ -125,9 +142,7 @@ final class Judge {
 
     /** Once this node registers, Kafka stops counting on it. If it was the last holder, Kafka would elect it. */
     private Verdict judgeLost() {
-        if (names(otherVoters, report -> isSound(report) && report.hasMetadata())
-                        .size()
-                < layout.majority()) {
+        if (!quorumIsSound()) {
             return new Verdict.Wait("this disk must be rebuilt, and too few other regions are running on sound disks");
         }
         for (DiskReport report : reports.values()) {
@@ -148,7 +163,7 @@ final class Judge {
         return new Verdict.Rebuild();
     }
 
-    private static boolean remembers(DiskReport report) {
+    static boolean remembers(DiskReport report) {
         return report.getPhase() != DISK_NEW && report.getPhase() != DISK_LOST;
     }
 

@@ -1,8 +1,14 @@
 package dev.tarn.broker;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import dev.tarn.broker.copy.CopyFolder;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -14,36 +20,28 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Properties;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.record.internal.FileRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.raft.DynamicVoters;
-import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
-import org.apache.kafka.storage.internals.log.CleanerConfig;
-import org.apache.kafka.storage.internals.log.LogCleaner;
-import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.LogManager;
-import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
-import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Kafka's directory, while no broker has it open. */
 final class KafkaFiles {
+    private static final String SAVED_ENDS_FILE = "replication-offset-checkpoint";
+
     private final ClusterConfig cluster;
     private final NodeConfig node;
 
@@ -75,9 +73,39 @@ final class KafkaFiles {
         return dir().resolve("meta.properties");
     }
 
-    /** Erases the directory. Without founders it gets a new id, under which the node has no vote until it is given one. */
+    int identityChecksum() throws IOException {
+        return Hashing.crc32c().hashBytes(Files.readAllBytes(identityFile())).asInt();
+    }
+
+    boolean votes() {
+        return new KafkaLayout(cluster).voters().contains(node);
+    }
+
+    MetadataFiles metadata() {
+        return new MetadataFiles(dir().resolve("__cluster_metadata-0"));
+    }
+
+    List<CopyFolder> copies() throws IOException {
+        return CopyFolder.list(dir());
+    }
+
+    CopyFolder copy(TopicPartition partition) {
+        return new CopyFolder(dir(), partition);
+    }
+
+    /**
+     * Erases all but the copies of partitions. Without founders the directory gets a new id, under which the node has no
+     * vote until it is given one.
+     */
     void format(Map<String, String> founders) throws Exception {
-        Utils.delete(dir().toFile());
+        Set<Path> kept = copies().stream().map(CopyFolder::dir).collect(toSet());
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(dir()))) {
+            for (Path file : files) {
+                if (!kept.contains(file)) {
+                    Utils.delete(file.toFile());
+                }
+            }
+        }
         Formatter formatter = new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
                 .setNodeId(KafkaLayout.brokerId(node))
@@ -92,7 +120,7 @@ final class KafkaFiles {
                     .collect(joining(","))));
         }
         formatter.run();
-        Utils.flushDirIfExists(metadataDir());
+        Utils.flushDirIfExists(metadata().dir());
     }
 
     private static String voter(NodeConfig voter, String directoryId) {
@@ -107,111 +135,47 @@ final class KafkaFiles {
         return new Uuid(hash.getLong(), hash.getLong()).toString();
     }
 
-    private Path metadataDir() {
-        return dir().resolve("__cluster_metadata-0");
+    /** Replaces Kafka's notes of where each copy starts and what is saved in it, which have no checksums. */
+    void writeCheckpoints(Inventory inventory) throws IOException {
+        Map<TopicPartition, Long> lastSegments = new HashMap<>();
+        for (CopyFolder copy : copies()) {
+            lastSegments.put(copy.partition(), copy.segments().getLast().base());
+        }
+        checkpoint(LogManager.RECOVERY_POINT_CHECKPOINT_FILE).write(lastSegments);
+        checkpoint(LogManager.LOG_START_OFFSET_CHECKPOINT_FILE)
+                .write(Maps.transformValues(inventory.copies(), Held::start));
+        checkpoint(SAVED_ENDS_FILE).write(Maps.transformValues(inventory.copies(), Held::end));
+        // So that Kafka makes each last segment's indexes again.
+        Files.deleteIfExists(dir().resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
     }
 
-    /** The offset after the last whole batch of the metadata log. */
-    long metadataEnd() throws IOException {
-        Optional<Path> last;
-        try (Stream<Path> files = Files.exists(metadataDir()) ? Files.list(metadataDir()) : Stream.empty()) {
-            last = files.filter(file -> LogFileUtils.isLogFile(file.toFile())).max(Comparator.naturalOrder());
-        }
-        if (last.isEmpty()) {
-            return 0;
-        }
-        long end = LogFileUtils.offsetFromFile(last.get().toFile());
-        try (FileRecords segment = FileRecords.open(last.get().toFile(), false)) {
-            for (RecordBatch batch : segment.batches()) {
-                if (!batch.isValid()) {
-                    break;
-                }
-                end = batch.nextOffset();
+    /** For a disk that was last used by a release without inventories. A start that is too low costs nothing. */
+    Inventory inventoryFromCheckpoints() throws IOException {
+        Map<TopicPartition, Held> held = new HashMap<>();
+        for (var saved : checkpoint(SAVED_ENDS_FILE).read().entrySet()) {
+            CopyFolder copy = copy(saved.getKey());
+            List<Segment> segments = copy.segments();
+            long start = segments.isEmpty() ? 0 : segments.getFirst().base();
+            if (saved.getValue() > start) {
+                held.put(copy.partition(), new Held(copy.topicId().orElse(Uuid.ZERO_UUID), start, saved.getValue()));
             }
-        } catch (CorruptRecordException tornTail) {
-            return end;
         }
-        return end;
+        return new Inventory(held);
     }
 
-    /**
-     * Runs Kafka's crash recovery on every partition and closes them cleanly.
-     *
-     * @return a partition that now ends below what was known to be saved in it, if there is one
-     */
-    Optional<TopicPartition> recover() throws Exception {
-        LogDirFailureChannel failures = new LogDirFailureChannel(1);
-        KafkaScheduler scheduler = new KafkaScheduler(1);
-        LogManager logs = logManager(scheduler, failures);
-        scheduler.startup();
-        boolean recovered = false;
-        try {
-            logs.loadLogs(logs.initialDefaultConfig(), Map.of(), log -> false);
-            if (failures.hasOfflineLogDir(dir().toString())) {
-                throw new IOException("Kafka could not read " + dir());
-            }
-            recovered = true;
-            Map<TopicPartition, Long> saved = new OffsetCheckpointFile(
-                            dir().resolve("replication-offset-checkpoint").toFile(), failures)
-                    .read();
-            return logs.allLogs().stream()
-                    .filter(log -> log.logEndOffset() < saved.getOrDefault(log.topicPartition(), 0L))
-                    .map(log -> log.topicPartition())
-                    .findFirst();
-        } finally {
-            scheduler.shutdown();
-            logs.shutdown();
-            if (!recovered) {
-                // Kafka marks the directory clean even if a partition failed to load.
-                new CleanShutdownFileHandler(dir().toString()).delete();
-            }
-        }
+    private OffsetCheckpointFile checkpoint(String name) throws IOException {
+        return new OffsetCheckpointFile(dir().resolve(name).toFile(), new LogDirFailureChannel(1));
     }
 
-    /** Kafka sets aside, and then keeps for ever, the partitions of topics that were deleted while it was down. */
-    void deleteStrays() throws IOException {
+    /** Kafka renames, and then keeps for ever, the copies that it doesn't expect. This deletes those of deleted topics. */
+    void deleteStrays(Predicate<String> topicExists) throws IOException {
         try (DirectoryStream<Path> strays = Files.newDirectoryStream(dir(), "*" + LogFileUtils.STRAY_DIR_SUFFIX)) {
             for (Path stray : strays) {
-                Utils.delete(stray.toFile());
+                if (!topicExists.test(
+                        UnifiedLog.parseTopicPartitionName(stray.toFile()).topic())) {
+                    Utils.delete(stray.toFile());
+                }
             }
         }
-    }
-
-    private LogManager logManager(KafkaScheduler scheduler, LogDirFailureChannel failures) throws IOException {
-        // None of its periodic tasks is started.
-        int never = Integer.MAX_VALUE;
-        return new LogManager(
-                List.of(dir().toFile()),
-                List.of(),
-                resource -> new Properties(),
-                new LogConfig(Map.of(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG, BrokerSettings.INDEX_BYTES)),
-                new CleanerConfig(false),
-                Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
-                never,
-                never,
-                never,
-                never,
-                never,
-                new ProducerStateManagerConfig(never, false),
-                never,
-                scheduler,
-                new BrokerTopicStats(),
-                failures,
-                Time.SYSTEM,
-                false,
-                never,
-                LogCleaner::new);
-    }
-
-    /**
-     * Has the broker register as one that lost nothing since it had that epoch, so that it stays eligible to lead.
-     * That is true of a sound disk after {@link #recover}, since every append is synced before it counts.
-     */
-    void vouch(long brokerEpoch) throws Exception {
-        CleanShutdownFileHandler marker = new CleanShutdownFileHandler(dir().toString());
-        if (!marker.exists()) {
-            throw new IOException("Kafka could not close its logs in " + dir());
-        }
-        marker.write(brokerEpoch);
     }
 }

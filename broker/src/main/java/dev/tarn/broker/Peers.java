@@ -1,20 +1,31 @@
 package dev.tarn.broker;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CompareDisks;
+import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.ReadCopy;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 
 /** Calls to the guards of the other log nodes. */
 final class Peers {
     private static final long TIMEOUT_MS = 1000;
+    private static final long READ_TIMEOUT_MS = 10_000;
 
     private final KafkaLayout layout;
     private final NodeConfig self;
@@ -37,9 +48,56 @@ final class Peers {
     }
 
     /** The reports of those that answer in time. */
-    Map<NodeConfig, DiskReport> ask() {
+    Map<NodeConfig, DiskReport> ask(DiskStamp stamp) {
+        return ask(layout.brokers(), question(stamp));
+    }
+
+    Map<NodeConfig, DiskReport> askVoters(DiskStamp stamp) {
+        return ask(layout.voters(), question(stamp));
+    }
+
+    Map<NodeConfig, DiskReport> askForEnds() {
+        return ask(layout.brokers(), CompareDisks.newBuilder().setWantsEnds(true));
+    }
+
+    static CompareDisks.Builder question(DiskStamp stamp) {
+        return CompareDisks.newBuilder()
+                .setStarting(true)
+                .setMetadataEnd(stamp.getMetadataEnd())
+                .setMetadataEpoch(stamp.getMetadataEpoch());
+    }
+
+    /** The other nodes among those with these broker ids. */
+    List<NodeConfig> among(IntStream ids) {
+        Set<Integer> wanted = ids.boxed().collect(toSet());
+        return layout.brokers().stream()
+                .filter(node -> !node.equals(self) && wanted.contains(KafkaLayout.brokerId(node)))
+                .toList();
+    }
+
+    /** Empty if the node doesn't answer, or has no such copy. */
+    Optional<CopyPart> read(NodeConfig node, TopicPartition partition, long from) throws InterruptedException {
+        ReadCopy.Builder request = ReadCopy.newBuilder()
+                .setTopic(partition.topic())
+                .setPartition(partition.partition())
+                .setFrom(from);
+        try {
+            return Optional.of(transport
+                    .call(address(node), Call.newBuilder().setReadCopy(request).build(), READ_TIMEOUT_MS)
+                    .get()
+                    .getCopyPart());
+        } catch (ExecutionException unavailable) {
+            return Optional.empty();
+        }
+    }
+
+    private static String address(NodeConfig node) {
+        return node.host() + ":" + node.guardPort();
+    }
+
+    private Map<NodeConfig, DiskReport> ask(List<NodeConfig> nodes, CompareDisks.Builder question) {
         Map<NodeConfig, DiskReport> reports = new LinkedHashMap<>();
-        call(layout.brokers(), CompareDisks.newBuilder().setStarting(true)).forEach((node, reply) -> {
+        call(nodes, question).forEach((node, reply) -> {
             DiskReport report = reply.exceptionally(_ -> null).join();
             if (report != null) {
                 reports.put(node, report);
@@ -57,7 +115,7 @@ final class Peers {
                 replies.put(
                         node,
                         transport
-                                .call(node.host() + ":" + node.guardPort(), call, TIMEOUT_MS)
+                                .call(address(node), call, TIMEOUT_MS)
                                 .thenApply(reply -> reply.hasDiskReport() ? reply.getDiskReport() : null));
             }
         }

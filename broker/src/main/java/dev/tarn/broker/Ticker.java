@@ -1,13 +1,14 @@
 package dev.tarn.broker;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.tarn.proto.DiskStamp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,15 +20,15 @@ final class Ticker implements AutoCloseable {
 
     private final Disk disk;
     private final LongConsumer tellVoters;
-    private final LongSupplier metadataEnd;
+    private final UnaryOperator<DiskStamp.Builder> takeStock;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-tick").daemon().factory());
     private boolean failing;
 
-    Ticker(Disk disk, LongConsumer tellVoters, LongSupplier metadataEnd) {
+    Ticker(Disk disk, LongConsumer tellVoters, UnaryOperator<DiskStamp.Builder> takeStock) {
         this.disk = disk;
         this.tellVoters = tellVoters;
-        this.metadataEnd = metadataEnd;
+        this.takeStock = takeStock;
     }
 
     void start() {
@@ -37,8 +38,7 @@ final class Ticker implements AutoCloseable {
     private void tick() {
         try {
             if (disk.isRunning()) {
-                disk.update(stamp -> stamp.setTick(stamp.getTick() + 1)
-                        .setMetadataEnd(Math.max(stamp.getMetadataEnd(), metadataEnd.getAsLong())));
+                disk.update(stamp -> takeStock.apply(stamp).setTick(stamp.getTick() + 1));
                 tellVoters.accept(disk.stamp().getTick());
             } else {
                 // A node that waits is still a witness for the others.
@@ -56,5 +56,8 @@ final class Ticker implements AutoCloseable {
     @Override
     public void close() {
         MoreExecutors.shutdownAndAwaitTermination(thread, Duration.ofSeconds(2));
+        if (disk.isRunning()) {
+            tick();
+        }
     }
 }

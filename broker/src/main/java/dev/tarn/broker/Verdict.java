@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import java.util.List;
 import java.util.Map;
 
 /** What a starting log node does with its disk. */
@@ -10,10 +11,16 @@ sealed interface Verdict {
     /** Runs on it as it is. */
     record Keep() implements Verdict {}
 
+    /** Nothing speaks against it, but a voter that might is silent or has lost its disk. The servers must be asked. */
+    record Doubt(List<String> absent) implements Verdict {}
+
+    /** The log has gone on without saved records that it holds, so it is left as it is. */
+    record Forgotten() implements Verdict {}
+
     /** Records that it is old or empty. */
     record Condemn(String cause) implements Verdict {}
 
-    /** Erases it, to copy everything from the others. */
+    /** Gives it a new identity, under which it catches up with the others. */
     record Rebuild() implements Verdict {}
 
     record Wait(String reason) implements Verdict {}

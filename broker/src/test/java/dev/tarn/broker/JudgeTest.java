@@ -17,6 +17,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -66,14 +67,45 @@ class JudgeTest {
     }
 
     @Test
-    void aSilentVoterIsGivenUpOnlyAfterTheGraceAndWithAnotherWitness() {
+    void serversAreAskedInPlaceOfASilentVoterOnlyAfterTheGraceAndWithAnotherWitness() {
         assertThat(decide(0, DISK_JOINED, FOREVER)).isInstanceOf(Verdict.Wait.class);
         hear(1, report(DISK_NEW));
         assertThat(decide(0, DISK_JOINED, FOREVER)).isInstanceOf(Verdict.Wait.class);
         hear(1, report(DISK_JOINED));
         assertThat(decide(0, DISK_JOINED, Judge.GRACE_MS - 1)).isInstanceOf(Verdict.Wait.class);
-        assertThat(decide(0, DISK_JOINED, Judge.GRACE_MS)).isInstanceOf(Verdict.Keep.class);
+        assertThat(decide(0, DISK_JOINED, Judge.GRACE_MS)).isEqualTo(new Verdict.Doubt(List.of("log2")));
         assertThat(decide(3, DISK_JOINED, FOREVER)).isInstanceOf(Verdict.Wait.class);
+    }
+
+    @Test
+    void anEmptyOrOldDiskIsNoWitness() {
+        hear(1, report(DISK_JOINED));
+        hear(2, report(DISK_NEW));
+        assertThat(decide(0, DISK_JOINED, 0)).isInstanceOf(Verdict.Doubt.class);
+        hear(1, report(DISK_LOST));
+        assertThat(decide(0, DISK_JOINED, FOREVER)).isInstanceOf(Verdict.Wait.class);
+    }
+
+    @Test
+    void aRunningQuorumIsWitnessEnough() {
+        hear(0, running(holders()));
+        hear(1, running(holders()));
+        assertThat(decide(3, DISK_JOINED, 0)).isInstanceOf(Verdict.Keep.class);
+    }
+
+    @Test
+    void aNodeWithoutAVoteIsAWitnessToo() {
+        hear(1, report(DISK_JOINED));
+        hear(3, report(DISK_JOINED).setWitnessed(TICK + 1));
+        assertThat(decide(0, DISK_JOINED, FOREVER)).isInstanceOf(Verdict.Condemn.class);
+    }
+
+    @Test
+    void aDiskThatKnowsMoreThanTheQuorumIsNeitherUsedNorRebuilt() {
+        hear(1, running(holders(1, 2)));
+        hear(2, running(holders(1, 2)).setMetadata(BrokerMetadata.newBuilder().setForgotten(true)));
+        assertThat(decide(0, DISK_JOINED, 0)).isInstanceOf(Verdict.Forgotten.class);
+        assertThat(decide(0, DISK_LOST, 0)).isInstanceOf(Verdict.Forgotten.class);
     }
 
     @Test

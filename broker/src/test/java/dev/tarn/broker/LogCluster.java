@@ -6,6 +6,12 @@ import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.DiskHealth;
+import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -23,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -32,6 +39,8 @@ import org.apache.kafka.common.utils.Utils;
 final class LogCluster implements AutoCloseable {
     static final List<String> REGIONS = List.of("east", "central", "west");
     static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    static final int DESCRIPTORS = 2048;
 
     private static final int FIRST_PORT = 12400;
     private static final int LAST_PORT = 12950;
@@ -90,6 +99,9 @@ final class LogCluster implements AutoCloseable {
         for (int node : nodes) {
             Files.deleteIfExists(root.resolve(name(node) + ".ready"));
             ProcessBuilder builder = new ProcessBuilder(
+                    "sh",
+                    "-c",
+                    "ulimit -n " + DESCRIPTORS + " && exec \"$0\" \"$@\"",
                     Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                     "-Xmx384m",
                     "-XX:+UseSerialGC",
@@ -109,6 +121,41 @@ final class LogCluster implements AutoCloseable {
                             root.resolve(name(node) + ".log").toFile()));
             processes.put(node, builder.start());
         }
+    }
+
+    boolean isAlive(int node) {
+        return processes.get(node).isAlive();
+    }
+
+    DiskHealth health(int node) throws ExecutionException, InterruptedException {
+        return call(node, Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()))
+                .getNodeReport()
+                .getDisk();
+    }
+
+    void override(int node) throws ExecutionException, InterruptedException {
+        call(node, Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance()));
+    }
+
+    private Reply call(int node, Call.Builder call) throws ExecutionException, InterruptedException {
+        try (NettyTransport transport = new NettyTransport(config, 1)) {
+            String address = "127.0.0.1:" + config.nodes().get(node).guardPort();
+            return transport.call(address, call.build(), PATIENCE.toMillis()).get();
+        }
+    }
+
+    KafkaFiles files(int node) {
+        return new KafkaFiles(config, config.nodes().get(node));
+    }
+
+    DiskStamp stamp(int node) throws IOException {
+        return new StampFile(dir(node).resolve("stamp")).read().orElseThrow();
+    }
+
+    /** Of a stopped node. */
+    void editStamp(int node, UnaryOperator<DiskStamp.Builder> edit) throws IOException {
+        new StampFile(dir(node).resolve("stamp"))
+                .write(edit.apply(stamp(node).toBuilder()).build());
     }
 
     boolean ready(int node) {
@@ -167,8 +214,7 @@ final class LogCluster implements AutoCloseable {
     /** As a rollback of the block device would, this leaves no sign that the files are copies. */
     void restoreSnapshot(int node) throws IOException, InterruptedException {
         restoreBackup(node);
-        StampFile stamp = new StampFile(dir(node).resolve("stamp"));
-        stamp.write(stamp.read().orElseThrow());
+        editStamp(node, stamp -> stamp);
     }
 
     private static void run(String... command) throws IOException, InterruptedException {

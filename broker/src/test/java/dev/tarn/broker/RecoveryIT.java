@@ -211,9 +211,33 @@ class RecoveryIT {
         cluster.restoreBackup(0);
         cluster.start(0, 1);
         awaitOutput(0, "this disk is a copy");
-        Files.createFile(cluster.dir(0).resolve(Guard.OVERRIDE_FILE));
+        Files.createFile(cluster.dir(0).resolve(NodeDir.OVERRIDE_FILE));
         writer.awaitProgress();
         assertNothingLost(0);
+    }
+
+    /** The others remember it as the leader of an epoch that its disk has never heard of. */
+    @Test
+    void anOperatorCanTrustAnOldDiskThatLastLedTheQuorum() throws Exception {
+        int old = 0;
+        cluster.backUpWhileRunning(old);
+        for (int leader = -1; leader != old; leader = cluster.quorumLeader()) {
+            int deposed = cluster.quorumLeader();
+            cluster.signal("STOP", deposed);
+            writer.awaitProgress();
+            cluster.signal("CONT", deposed);
+            awaitWhole();
+        }
+        cluster.kill(0, 1, 2);
+        cluster.restoreSnapshot(old);
+        cluster.start(0, 1);
+        awaitOutput(old, "too few other regions");
+        Files.createFile(cluster.dir(old).resolve(NodeDir.OVERRIDE_FILE));
+        writer.awaitProgress();
+        assertThat(cluster.health(1).getRefusingMap()).isEmpty();
+        assertThat(cluster.health(old).getRepairedMap().values())
+                .isNotEmpty()
+                .allMatch(cause -> cause.contains("older"));
     }
 
     /** Prints how long writes stall, which is too dependent on the machine to assert. */

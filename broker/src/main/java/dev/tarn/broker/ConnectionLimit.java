@@ -1,0 +1,43 @@
+package dev.tarn.broker;
+
+import com.google.common.primitives.Ints;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.locks.LockSupport;
+import kafka.network.ConnectionQuotas;
+import kafka.network.Processor;
+import kafka.network.SocketServer;
+import org.apache.kafka.common.network.ListenerName;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Keeps Kafka's connections from using up the descriptors that its files need, which would end the process. At its limit
+ * Kafka accepts nobody, and it closes idle connections only while it is over the limit. So the limit is lowered now and then.
+ */
+final class ConnectionLimit {
+    private static final int DESCRIPTORS = Ints.saturatedCast(
+            ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount());
+
+    static final int FOR_BROKER = DESCRIPTORS / 3;
+    static final int FOR_VOTER = DESCRIPTORS / 8;
+
+    private static final int MAX_WAKES = 200;
+    private static final long WAKE_GAP_NANOS = 100_000;
+
+    private ConnectionLimit() {}
+
+    /** Closes the idlest connections until a quarter of the limit is free. */
+    static void makeRoom(SocketServer server, int limit) {
+        ConnectionQuotas quotas = server.connectionQuotas();
+        quotas.updateBrokerMaxConnections(limit - limit / 4);
+        server.dataPlaneAcceptors().forEach((endpoint, acceptor) -> {
+            ListenerName listener = ListenerName.normalised(endpoint.listener());
+            // Each network thread closes one when it wakes.
+            for (int i = 0; i < MAX_WAKES && quotas.maxConnectionsExceeded(listener); i++) {
+                CollectionConverters.asJava(acceptor.processors()).forEach(Processor::wakeup);
+                LockSupport.parkNanos(WAKE_GAP_NANOS);
+            }
+        });
+        quotas.updateBrokerMaxConnections(limit);
+    }
+}

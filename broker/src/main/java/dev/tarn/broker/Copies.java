@@ -1,0 +1,133 @@
+package dev.tarn.broker;
+
+import dev.tarn.broker.copy.Condition;
+import dev.tarn.broker.copy.Inspector;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.proto.CopyPart;
+import dev.tarn.proto.DiskPhase;
+import dev.tarn.proto.ReadCopy;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** A node's copies of partitions: as they were last inspected, and once the broker has opened them, as they are. */
+final class Copies {
+    private final Disk disk;
+    private final KafkaFiles files;
+    private final Supplier<Optional<List<UnifiedLog>>> openLogs;
+    private final Map<TopicPartition, Condition> inspected = new ConcurrentHashMap<>();
+
+    Copies(Disk disk, KafkaFiles files, Supplier<Optional<List<UnifiedLog>>> openLogs) {
+        this.disk = disk;
+        this.files = files;
+        this.openLogs = openLogs;
+    }
+
+    /** Those in the inventory or on the disk. */
+    void inspectAll() throws IOException {
+        Inventory inventory = disk.inventory();
+        Set<TopicPartition> all = new HashSet<>(inventory.copies().keySet());
+        files.copies().forEach(folder -> all.add(folder.partition()));
+        inspected.clear();
+        all.parallelStream().forEach(partition -> {
+            try {
+                note(partition, Inspector.inspect(files.copy(partition), inventory.get(partition)));
+            } catch (IOException failure) {
+                note(partition, new Condition.Lacking("it can't be read: " + failure));
+            }
+        });
+    }
+
+    void inspect(TopicPartition partition) throws IOException {
+        note(
+                partition,
+                Inspector.inspect(files.copy(partition), disk.inventory().get(partition)));
+    }
+
+    void note(TopicPartition partition, Condition condition) {
+        if (condition instanceof Condition.Empty) {
+            inspected.remove(partition);
+        } else {
+            inspected.put(partition, condition);
+        }
+    }
+
+    Set<TopicPartition> partitions() {
+        return Set.copyOf(inspected.keySet());
+    }
+
+    Condition condition(TopicPartition partition) {
+        return inspected.getOrDefault(partition, new Condition.Empty());
+    }
+
+    /** Notes the trims that the inventory had missed, since Kafka is about to delete the signs of them. */
+    void noteStarts() throws IOException {
+        disk.updateInventory(inventory -> {
+            Map<TopicPartition, Held> held = new HashMap<>(inventory.copies());
+            held.replaceAll((partition, range) -> inspected.get(partition) instanceof Condition.Whole whole
+                    ? new Held(range.topicId(), whole.start(), Math.max(whole.start(), range.end()))
+                    : range);
+            return new Inventory(held);
+        });
+    }
+
+    /** By folder. For a damaged copy, where it once ended at least. */
+    Map<String, Long> ends() {
+        Map<String, Long> ends = new HashMap<>();
+        disk.inventory().copies().forEach((partition, held) -> ends.put(partition.toString(), held.end()));
+        current().forEach((partition, whole) -> ends.put(partition.toString(), whole.end()));
+        return ends;
+    }
+
+    private Map<TopicPartition, Condition.Whole> current() {
+        Map<TopicPartition, Condition.Whole> current = new HashMap<>();
+        openLogs.get()
+                .ifPresentOrElse(
+                        logs -> logs.forEach(log -> log.topicId()
+                                .ifPresent(id -> current.put(
+                                        log.topicPartition(),
+                                        new Condition.Whole(id, log.logStartOffset(), log.logEndOffset())))),
+                        () -> inspected.forEach((partition, condition) -> {
+                            if (condition instanceof Condition.Whole whole) {
+                                current.put(partition, whole);
+                            }
+                        }));
+        return current;
+    }
+
+    /** A damaged copy is read too, for the parts of it that are good. */
+    CopyPart read(ReadCopy request) {
+        TopicPartition partition = new TopicPartition(request.getTopic(), request.getPartition());
+        Optional<Condition.Whole> whole = Optional.ofNullable(current().get(partition));
+        Optional<Held> held = disk.inventory().get(partition);
+        Condition.Whole range = whole.or(
+                        () -> held.map(was -> new Condition.Whole(was.topicId(), was.start(), was.end())))
+                .orElseThrow(() -> new TarnException(ErrorCode.NOT_FOUND, "This node has no copy of " + partition));
+        try {
+            return files.copy(partition)
+                    .read(Math.max(request.getFrom(), range.start()))
+                    .setTopicId(range.topicId().toString())
+                    .setStart(range.start())
+                    .setSavedEnd(held.map(Held::end).orElse(0L))
+                    .setEnd(range.end())
+                    .setWhole(whole.isPresent()
+                            && disk.isRunning()
+                            && disk.stamp().getPhase() == DiskPhase.DISK_JOINED)
+                    .build();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

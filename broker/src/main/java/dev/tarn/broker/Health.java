@@ -1,0 +1,83 @@
+package dev.tarn.broker;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.EvictingQueue;
+import dev.tarn.proto.DiskHealth;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs, and keeps for the status, what a node waits for and what it finds wrong. Any thread may call. */
+final class Health {
+    private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+    private static final Duration QUIET_WAIT = Duration.ofSeconds(5);
+    private static final int REPAIRS_SHOWN = 10;
+
+    private final String node;
+    private final Stopwatch sinceStart = Stopwatch.createStarted();
+    private final Map<TopicPartition, String> damaged = new HashMap<>();
+    private final Queue<Map.Entry<TopicPartition, String>> repaired = EvictingQueue.create(REPAIRS_SHOWN);
+    private long repairs;
+    private String waiting = "";
+    private String logged = "";
+
+    Health(String node) {
+        this.node = node;
+    }
+
+    synchronized void waiting(String reason) {
+        waiting = reason;
+        if (sinceStart.elapsed().compareTo(QUIET_WAIT) > 0 && !reason.equals(logged)) {
+            LOG.warn("{} is waiting: {}", node, reason);
+            logged = reason;
+        }
+    }
+
+    synchronized void goingOn() {
+        waiting = "";
+    }
+
+    synchronized boolean isWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    synchronized void damaged(TopicPartition partition, String what) {
+        if (!what.equals(damaged.put(partition, what))) {
+            LOG.warn("{} has a damaged copy of {}: {}", node, partition, what);
+        }
+    }
+
+    /** Does nothing unless it was damaged. */
+    synchronized void repaired(TopicPartition partition) {
+        String what = damaged.remove(partition);
+        if (what != null) {
+            LOG.info("{} has repaired its copy of {}: {}", node, partition, what);
+            repaired.add(Map.entry(partition, what));
+            repairs++;
+        }
+    }
+
+    synchronized void forgetUnless(Predicate<TopicPartition> exists) {
+        damaged.keySet().removeIf(exists.negate());
+    }
+
+    synchronized int damagedCount() {
+        return damaged.size();
+    }
+
+    synchronized long repairs() {
+        return repairs;
+    }
+
+    synchronized DiskHealth.Builder report() {
+        DiskHealth.Builder report = DiskHealth.newBuilder().setWaiting(waiting);
+        damaged.forEach((partition, what) -> report.putDamaged(partition.toString(), what));
+        repaired.forEach(repair -> report.putRepaired(repair.getKey().toString(), repair.getValue()));
+        return report;
+    }
+}

@@ -1,0 +1,178 @@
+package dev.tarn.broker;
+
+import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.BrokerMetadata;
+import dev.tarn.proto.DiskPhase;
+import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.DiskStamp;
+import dev.tarn.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+
+/**
+ * Takes Kafka through one start on a disk that the {@link Guard} has admitted.
+ *
+ * <pre>
+ * CATCHING_UP ──▶ REPAIRING ──▶ SERVING ──▶ READY
+ * </pre>
+ *
+ * Kafka itself would take its own metadata, and one fetch more, for the present. It would then lead at old epochs, and
+ * set newer topics aside.
+ */
+final class KafkaRunner implements AutoCloseable {
+    private enum Stage {
+        CATCHING_UP,
+        REPAIRING,
+        SERVING,
+        READY
+    }
+
+    private final ClusterConfig cluster;
+    private final NodeParts node;
+    private final EmbeddedKafka kafka;
+    private final Refusals refusals;
+    private final Scrubber scrubber;
+    private volatile Stage stage = Stage.CATCHING_UP;
+
+    KafkaRunner(ClusterConfig cluster, NodeParts node, EmbeddedKafka kafka) {
+        this.cluster = cluster;
+        this.node = node;
+        this.kafka = kafka;
+        refusals = new Refusals(node, kafka);
+        scrubber = new Scrubber(node, kafka);
+    }
+
+    EmbeddedKafka kafka() {
+        return kafka;
+    }
+
+    boolean isServing() {
+        return stage.compareTo(Stage.SERVING) >= 0;
+    }
+
+    boolean isReady() {
+        return stage == Stage.READY;
+    }
+
+    Map<String, String> refusals() {
+        return refusals.describe();
+    }
+
+    void giveUpRefusals() throws IOException {
+        refusals.giveUp();
+    }
+
+    /**
+     * Returns true once the node is ready, or false if the quorum turns out to lack what the disk knows.
+     *
+     * @param sound the disk is the one on which the node last ran
+     */
+    boolean run(boolean sound) throws IOException, InterruptedException {
+        kafka.startQuorum();
+        if (!catchUp()) {
+            return false;
+        }
+        stage = Stage.REPAIRING;
+        new Repairs(node, this::placement).run(sound);
+        node.health().goingOn();
+        boolean overridden = node.dir().isOverridden();
+        node.dir().endOverride();
+
+        // From the quorum and not the disk, since a crash can come between a registration and any note of it.
+        kafka.startBroker(sound ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(), refusals);
+        stage = Stage.SERVING;
+        if (!overridden) {
+            node.files().deleteStrays(placement()::hasTopic);
+        }
+        scrubber.start();
+        if (node.files().votes()) {
+            awaitVote();
+        }
+        node.disk().update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED));
+        while (placement().copiesOutOfSync() > 0) {
+            Thread.sleep(Guard.POLL);
+        }
+        Utils.delete(node.dir().repairs().toFile());
+        stage = Stage.READY;
+        return true;
+    }
+
+    private boolean catchUp() throws InterruptedException {
+        BrokerMetadata present = askLeader();
+        // A leader of the first release tells no offset. But a broker's epoch is the offset of its registration.
+        long goal = Math.max(
+                Math.max(present.getOffset(), present.getBrokerEpoch()),
+                node.disk().stamp().getMetadataEnd() - 1);
+        while (!present.getForgotten()
+                && kafka.placement()
+                        .filter(known -> known.image().offset() >= goal)
+                        .isEmpty()) {
+            Thread.sleep(Guard.POLL.dividedBy(5));
+        }
+        return !present.getForgotten();
+    }
+
+    private BrokerMetadata askLeader() throws InterruptedException {
+        while (true) {
+            DiskStamp stamp = node.disk().stamp();
+            Optional<BrokerMetadata> present = kafka.leadsEpoch().isPresent()
+                    ? kafka.describe(
+                            KafkaLayout.brokerId(node.self()),
+                            Peers.question(stamp).build())
+                    : node.peers().askVoters(stamp).values().stream()
+                            .filter(report -> report.hasLeadsEpoch() && report.hasMetadata())
+                            .map(DiskReport::getMetadata)
+                            .findAny();
+            if (present.isPresent()) {
+                return present.get();
+            }
+            Thread.sleep(Guard.POLL);
+        }
+    }
+
+    private Placement placement() {
+        return kafka.placement().orElseThrow();
+    }
+
+    private void awaitVote() throws InterruptedException {
+        try (Admin admin = new KafkaClients(cluster).admin()) {
+            while (!votes(admin)) {
+                Thread.sleep(Guard.POLL);
+            }
+        }
+    }
+
+    private boolean votes(Admin admin) throws InterruptedException {
+        try {
+            return admin.describeMetadataQuorum().quorumInfo().get().voters().stream()
+                    .anyMatch(voter -> voter.replicaDirectoryId().equals(kafka.directoryId()));
+        } catch (ExecutionException noQuorum) {
+            return false;
+        }
+    }
+
+    /** Notes what the disk holds now, and so must hold at its next start. */
+    DiskStamp.Builder takeStock(DiskStamp.Builder stamp) {
+        if (stage != Stage.CATCHING_UP) {
+            OffsetAndEpoch last = placement().image().highestOffsetAndEpoch();
+            stamp.setMetadataEnd(last.offset() + 1).setMetadataEpoch(last.epoch());
+        }
+        kafka.logs()
+                .ifPresent(logs ->
+                        stamp.setInventory(node.disk().inventory().updated(logs).toMessage()));
+        return stamp;
+    }
+
+    @Override
+    public void close() {
+        scrubber.close();
+        kafka.close();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tarn.broker;
+
+import dev.tarn.broker.copy.BatchReader;
+import dev.tarn.broker.copy.Segment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.raft.ElectionState;
+import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.server.common.KRaftVersion;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+
+/** A node's copy of Kafka's metadata log, while Kafka is stopped. */
+record MetadataFiles(Path dir) {
+    /** More elections than a disk can have missed. */
+    private static final int EPOCHS_TO_SKIP = 1000;
+
+    /** Whether its snapshots and its log can be read, and reach that offset. */
+    boolean holds(long end) throws IOException {
+        long reached = 0;
+        for (Segment snapshot : Segment.list(dir, ".checkpoint")) {
+            try (BatchReader reader = new Segment(snapshot.file(), 0).read().skipRest()) {
+                if (!reader.atEnd()) {
+                    return false;
+                }
+            }
+            reached = snapshot.base();
+        }
+        List<Segment> segments = Segment.list(dir);
+        long next = segments.isEmpty()
+                ? reached
+                : Math.min(reached, segments.getFirst().base());
+        for (Segment segment : segments) {
+            if (segment.base() != next) {
+                return false;
+            }
+            try (BatchReader reader = segment.read().skipRest()) {
+                next = reader.nextOffset();
+            }
+        }
+        return Math.max(reached, next) >= end && (end == 0 || !Files.exists(ballotFile()) || ballot().isPresent());
+    }
+
+    /** Kafka reads this log whole at each start, so it can make again what has no checksum. */
+    void prepareVoter() throws IOException {
+        Files.deleteIfExists(LeaderEpochCheckpointFile.newFile(dir.toFile()).toPath());
+    }
+
+    /** A node without a vote promised nothing, so it can fetch again whatever is wrong. */
+    void prepareObserver(long end) throws IOException {
+        // Kafka dies if this names a leader that the log doesn't know yet.
+        Files.deleteIfExists(ballotFile());
+        prepareVoter();
+        if (!holds(end)) {
+            Utils.delete(dir.toFile());
+        }
+    }
+
+    /**
+     * For a voter that may have forgotten elections. It then can't vote or lead twice in an epoch, and a disk that
+     * returns can tell the quorum's new records from its own.
+     */
+    void skipEpochs(int lastKnown) throws IOException {
+        int epoch = Math.max(lastKnown, ballot().map(ElectionState::epoch).orElse(0));
+        Files.createDirectories(dir);
+        new FileQuorumStateStore(ballotFile().toFile())
+                .writeElectionState(
+                        ElectionState.withUnknownLeader(epoch + EPOCHS_TO_SKIP, Set.of()),
+                        KRaftVersion.KRAFT_VERSION_1);
+    }
+
+    private Optional<ElectionState> ballot() {
+        try {
+            return new FileQuorumStateStore(ballotFile().toFile()).readElectionState();
+        } catch (RuntimeException unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    private Path ballotFile() {
+        return dir.resolve(FileQuorumStateStore.DEFAULT_FILE_NAME);
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tarn.broker;
+
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.protocol.config.NodeConfig;
+
+/** What the jobs of one log node share. */
+record NodeParts(
+        KafkaLayout layout,
+        NodeConfig self,
+        Disk disk,
+        NodeDir dir,
+        KafkaFiles files,
+        Copies copies,
+        Peers peers,
+        Health health) {}

@@ -1,0 +1,88 @@
+package dev.tarn.broker;
+
+import com.google.common.primitives.Ints;
+import dev.tarn.proto.BrokerMetadata;
+import dev.tarn.proto.BrokerSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
+
+/** What one version of Kafka's metadata says of one broker. */
+record Placement(MetadataImage image, int brokerId) {
+    /** A partition of which the broker should have a copy. */
+    record Copy(TopicPartition partition, Uuid topicId, PartitionRegistration state) {
+        IntStream replicas() {
+            return IntStream.of(state.replicas);
+        }
+
+        /** The brokers that Kafka would elect without looking at their logs. Each must have every saved record. */
+        IntStream holders() {
+            int[] eligible = Ints.concat(state.isr, state.elr);
+            return IntStream.of(eligible.length > 0 ? eligible : state.lastKnownElr);
+        }
+    }
+
+    Stream<Copy> copies() {
+        return image.topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().entrySet().stream()
+                        .filter(entry -> Ints.contains(entry.getValue().replicas, brokerId))
+                        .map(entry -> new Copy(
+                                new TopicPartition(topic.name(), entry.getKey()), topic.id(), entry.getValue())));
+    }
+
+    Optional<Copy> copy(TopicPartition partition) {
+        return Optional.ofNullable(image.topics().getTopic(partition.topic()))
+                .flatMap(topic -> Optional.ofNullable(topic.partitions().get(partition.partition()))
+                        .filter(state -> Ints.contains(state.replicas, brokerId))
+                        .map(state -> new Copy(partition, topic.id(), state)));
+    }
+
+    boolean hasTopic(String name) {
+        return image.topics().getTopic(name) != null;
+    }
+
+    boolean isHolder(Copy copy) {
+        return copy.holders().anyMatch(holder -> holder == brokerId);
+    }
+
+    long copiesOutOfSync() {
+        return copies().filter(copy -> !Ints.contains(copy.state().isr, brokerId))
+                .count();
+    }
+
+    /** Of its last registration, or -1. */
+    long brokerEpoch() {
+        return registration().map(BrokerRegistration::epoch).orElse(-1L);
+    }
+
+    boolean isFenced() {
+        return registration().map(BrokerRegistration::fenced).orElse(true);
+    }
+
+    private Optional<BrokerRegistration> registration() {
+        return Optional.ofNullable(image.cluster().broker(brokerId));
+    }
+
+    BrokerMetadata.Builder describe() {
+        List<BrokerSet> otherHolders = copies().filter(this::isHolder)
+                .map(copy -> BrokerSet.newBuilder()
+                        .addAllIds(copy.holders()
+                                .filter(holder -> holder != brokerId)
+                                .sorted()
+                                .boxed()
+                                .toList())
+                        .build())
+                .distinct()
+                .toList();
+        return BrokerMetadata.newBuilder()
+                .setBrokerEpoch(brokerEpoch())
+                .setOffset(image.offset())
+                .addAllOtherHolders(otherHolders);
+    }
+}

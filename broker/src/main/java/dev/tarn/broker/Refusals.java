@@ -1,0 +1,99 @@
+package dev.tarn.broker;
+
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a follower from truncating records that it knows to be saved, whatever its leader says. Any thread may call. */
+final class Refusals implements GuardedBroker.Rules {
+    private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
+
+    /** It stands for as long as that leader does. */
+    private record Refusal(int leaderEpoch, long offset, long savedEnd) {
+        @Override
+        public String toString() {
+            return "its leader lacks the saved records from offset " + offset + " to " + savedEnd;
+        }
+    }
+
+    private final NodeParts node;
+    private final EmbeddedKafka kafka;
+    private final Map<TopicPartition, Refusal> refusals = new ConcurrentHashMap<>();
+
+    Refusals(NodeParts node, EmbeddedKafka kafka) {
+        this.node = node;
+        this.kafka = kafka;
+    }
+
+    @Override
+    public void prepareFiles() throws IOException {
+        node.files().writeCheckpoints(node.disk().inventory());
+    }
+
+    @Override
+    public void checkTruncation(UnifiedLog log, long offset) {
+        if (offset >= log.logEndOffset()) {
+            return;
+        }
+        long savedEnd = node.disk().inventory().savedEnd(log);
+        if (offset < savedEnd) {
+            TopicPartition partition = log.topicPartition();
+            Refusal refusal = new Refusal(kafka.leaderEpoch(partition), offset, savedEnd);
+            refusals.put(partition, refusal);
+            LOG.error(
+                    "{} keeps its copy of {} and stops following: {}",
+                    node.self().name(),
+                    partition,
+                    refusal);
+            throw new IllegalStateException(refusal.toString());
+        }
+    }
+
+    /** By folder. */
+    Map<String, String> describe() {
+        Map<String, String> described = new ConcurrentHashMap<>();
+        standing().forEach((partition, refusal) -> described.put(partition.toString(), refusal.toString()));
+        return described;
+    }
+
+    private Map<TopicPartition, Refusal> standing() {
+        refusals.entrySet()
+                .removeIf(entry ->
+                        kafka.leaderEpoch(entry.getKey()) != entry.getValue().leaderEpoch());
+        return Map.copyOf(refusals);
+    }
+
+    /** For an operator: puts the records in kept/, and follows the leaders again. */
+    synchronized void giveUp() throws IOException {
+        for (var entry : standing().entrySet()) {
+            TopicPartition partition = entry.getKey();
+            long offset = entry.getValue().offset();
+            LOG.warn(
+                    "{} moves {} from offset {} to kept/, as an operator asks",
+                    node.self().name(),
+                    partition,
+                    offset);
+            node.dir()
+                    .copyToKept(
+                            partition.toString(),
+                            node.files().copy(partition).segmentsFrom(offset).stream()
+                                    .map(Segment::file)
+                                    .toList());
+            long end = kafka.truncateAnyway(partition, offset);
+            node.disk()
+                    .updateInventory(inventory -> inventory.with(
+                            partition,
+                            inventory
+                                    .get(partition)
+                                    .map(held -> new Held(held.topicId(), Math.min(held.start(), end), end))));
+            refusals.remove(partition);
+            kafka.followAgain(partition);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package dev.tarn.broker;
+
+import dev.tarn.broker.Placement.Copy;
+import dev.tarn.broker.copy.Condition;
+import dev.tarn.broker.copy.CopyFolder;
+import dev.tarn.broker.copy.CopyWriter;
+import dev.tarn.broker.copy.Damage;
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
+import dev.tarn.proto.CopyPart;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Makes each copy as good as Kafka believes it to be, before the broker starts. A copy with wrong bytes is patched. One
+ * that lacks records is left for Kafka to fetch again if Kafka doesn't count on it, and is otherwise replaced by the
+ * copy of another node that Kafka counts on.
+ */
+final class Repairs {
+    private static final Duration RETRY = Duration.ofMillis(500);
+
+    private final NodeParts node;
+    private final Supplier<Placement> placement;
+
+    /** @param placement must have caught up with the quorum since the node started */
+    Repairs(NodeParts node, Supplier<Placement> placement) {
+        this.node = node;
+        this.placement = placement;
+    }
+
+    /** @param vouched the broker will register as one that has lost nothing */
+    void run(boolean vouched) throws IOException, InterruptedException {
+        if (node.dir().isOverridden()) {
+            findCopiesBehind();
+        }
+        while (true) {
+            List<TopicPartition> left = new ArrayList<>();
+            for (TopicPartition partition : node.copies().partitions()) {
+                if (!settle(partition, vouched)) {
+                    left.add(partition);
+                }
+            }
+            if (left.isEmpty()) {
+                node.copies().noteStarts();
+                return;
+            }
+            TopicPartition first = left.getFirst();
+            List<String> sources = placement.get().copy(first).stream()
+                    .flatMap(copy -> node.peers().among(copy.holders()).stream())
+                    .map(NodeConfig::name)
+                    .toList();
+            node.health().waiting("its copy of " + first + " is damaged, and needs the whole one of any of " + sources);
+            Thread.sleep(RETRY);
+        }
+    }
+
+    private boolean settle(TopicPartition partition, boolean vouched) throws IOException, InterruptedException {
+        Optional<Copy> assigned = placement.get().copy(partition);
+        if (assigned.isEmpty()) {
+            // The quorum's history continues the one that this disk knew, so it holds a record of the deletion.
+            Path dir = node.files().copy(partition).dir();
+            if (node.dir().isOverridden()) {
+                node.dir().moveToKept(dir);
+            }
+            Utils.delete(dir.toFile());
+            strikeOff(partition);
+            return true;
+        }
+        Copy copy = assigned.get();
+        while (true) {
+            Condition condition = node.copies().condition(partition);
+            if (condition instanceof Condition.Empty
+                    || (condition instanceof Condition.Whole whole
+                            && whole.topicId().equals(copy.topicId()))) {
+                node.health().repaired(partition);
+                return true;
+            }
+            node.health()
+                    .damaged(
+                            partition,
+                            condition instanceof Condition.Whole ? "it is another topic's" : condition.toString());
+            if (condition instanceof Condition.Damaged(Damage damage) && patch(node, copy, damage, true)) {
+                node.copies().inspect(partition);
+            } else if (!vouched || !isHolder(partition)) {
+                setAside(partition);
+            } else if (!placement.get().isFenced() || !(replace(copy) || giveUp(partition))) {
+                return false;
+            }
+        }
+    }
+
+    /** From whichever other copy has the bytes. */
+    static boolean patch(NodeParts node, Copy copy, Damage damage, boolean mustRejoin)
+            throws IOException, InterruptedException {
+        long savedEnd =
+                node.disk().inventory().get(copy.partition()).map(Held::end).orElse(0L);
+        for (NodeConfig source : node.peers().among(copy.replicas())) {
+            Optional<CopyPart> part = read(node, source, copy, damage.offset());
+            if (part.isPresent() && damage.patch(part.get(), savedEnd, mustRejoin)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Optional<CopyPart> read(NodeParts node, NodeConfig source, Copy copy, long from)
+            throws InterruptedException {
+        return node.peers()
+                .read(source, copy.partition(), from)
+                .filter(part -> part.getTopicId().equals(copy.topicId().toString()));
+    }
+
+    private boolean isHolder(TopicPartition partition) {
+        Placement now = placement.get();
+        return now.copy(partition).filter(now::isHolder).isPresent();
+    }
+
+    private void setAside(TopicPartition partition) throws IOException {
+        node.dir().moveToRepairs(node.files().copy(partition).dir());
+        strikeOff(partition);
+    }
+
+    private void strikeOff(TopicPartition partition) throws IOException {
+        node.disk().updateInventory(inventory -> inventory.with(partition, Optional.empty()));
+        node.copies().inspect(partition);
+    }
+
+    private boolean replace(Copy copy) throws IOException, InterruptedException {
+        boolean overridden = node.dir().isOverridden();
+        long savedEnd =
+                node.disk().inventory().get(copy.partition()).map(Held::end).orElse(0L);
+        for (NodeConfig source : node.peers().among(overridden ? copy.replicas() : copy.holders())) {
+            Optional<CopyPart> first = read(node, source, copy, 0)
+                    .filter(part -> (part.getWhole() || overridden) && part.getEnd() >= savedEnd);
+            if (first.isPresent() && replace(copy, source, first.get())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** All that the source has, unsaved records too, since neither node knows which of those were acknowledged. */
+    private boolean replace(Copy copy, NodeConfig source, CopyPart first) throws IOException, InterruptedException {
+        TopicPartition partition = copy.partition();
+        CopyFolder fresh = new CopyFolder(node.dir().repairs(), partition);
+        CopyWriter writer = new CopyWriter(fresh, copy.topicId(), first);
+        if (writer.end() > first.getStart()) {
+            return false;
+        }
+        for (Optional<CopyPart> part = Optional.of(first); writer.end() < first.getEnd(); ) {
+            if (part.isEmpty() || !isHolder(partition) || !writer.append(part.get())) {
+                return false;
+            }
+            part = read(node, source, copy, writer.end());
+        }
+        writer.sync();
+        CopyFolder folder = node.files().copy(partition);
+        node.dir().moveToRepairs(folder.dir());
+        // First, so that a crash leaves a copy that is missing, and not one that passes for whole by an older range.
+        Held range = new Held(copy.topicId(), first.getStart(), Math.max(first.getStart(), first.getSavedEnd()));
+        node.disk().updateInventory(inventory -> inventory.with(partition, Optional.of(range)));
+        Utils.atomicMoveWithFallback(fresh.dir(), folder.dir());
+        node.copies().inspect(partition);
+        return true;
+    }
+
+    /** With an operator's leave, goes on with the part of the copy that can be read. */
+    private boolean giveUp(TopicPartition partition) throws IOException {
+        if (!node.dir().isOverridden()) {
+            return false;
+        }
+        CopyFolder folder = node.files().copy(partition);
+        node.dir()
+                .copyToKept(
+                        partition.toString(),
+                        folder.segments().stream().map(Segment::file).toList());
+        if (node.disk().inventory().get(partition).isEmpty()) {
+            setAside(partition);
+        } else {
+            strikeOff(partition);
+        }
+        return true;
+    }
+
+    /** An overridden disk may be old. It takes what it can from the nodes at hand, rather than have them refuse it. */
+    private void findCopiesBehind() throws InterruptedException {
+        Set<NodeConfig> atHand = node.peers().ask(node.disk().stamp()).keySet();
+        Map<String, Long> ends = node.copies().ends();
+        Placement now = placement.get();
+        for (Copy copy : now.copies().filter(now::isHolder).toList()) {
+            long end = ends.getOrDefault(copy.partition().toString(), 0L);
+            for (NodeConfig other : node.peers().among(copy.replicas())) {
+                if (atHand.contains(other)
+                        && read(node, other, copy, Long.MAX_VALUE)
+                                .filter(part -> part.getSavedEnd() > end)
+                                .isPresent()) {
+                    node.copies()
+                            .note(copy.partition(), new Condition.Lacking("it is older than " + other.name() + "'s"));
+                }
+            }
+        }
+    }
+}

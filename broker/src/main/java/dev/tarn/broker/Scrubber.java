@@ -1,0 +1,174 @@
+package dev.tarn.broker;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.tarn.broker.copy.Damage;
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.SegmentScrub;
+import dev.tarn.broker.copy.TrimEraser;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Goes over a running broker's files for ever. One thread reads every segment and mends what is wrong; another erases
+ * trimmed records. Neither touches Kafka's own channels, which an interrupt would close.
+ */
+final class Scrubber implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+    private static final Duration REST = Duration.ofSeconds(10);
+    private static final int SCRUB_BYTES_PER_SECOND = 16 << 20;
+    private static final int ERASE_BYTES_PER_SECOND = 32 << 20;
+
+    private final NodeParts node;
+    private final EmbeddedKafka kafka;
+    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("tarn-log-scrub").daemon().factory());
+    private final Pace scrubPace = new Pace(SCRUB_BYTES_PER_SECOND);
+    private final Pace erasePace = new Pace(ERASE_BYTES_PER_SECOND);
+    private final Map<TopicPartition, Long> erasedTo = new HashMap<>();
+
+    Scrubber(NodeParts node, EmbeddedKafka kafka) {
+        this.node = node;
+        this.kafka = kafka;
+    }
+
+    void start() {
+        threads.scheduleWithFixedDelay(this::scrubAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(this::eraseAll, 0, REST.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void scrubAll() {
+        Map<TopicPartition, Held> held = node.disk().inventory().copies();
+        node.health().forgetUnless(held::containsKey);
+        for (UnifiedLog log : kafka.logs().orElse(List.of())) {
+            Held range = held.get(log.topicPartition());
+            try {
+                if (range != null && scrub(log, range.end())) {
+                    node.health().repaired(log.topicPartition());
+                }
+            } catch (InterruptedException closing) {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether the log is sound now. */
+    private boolean scrub(UnifiedLog log, long savedEnd) throws InterruptedException {
+        List<LogSegment> segments = log.logSegments();
+        boolean sound = true;
+        for (int i = 0; i < segments.size(); i++) {
+            LogSegment segment = segments.get(i);
+            boolean finished = i + 1 < segments.size();
+            long end = finished ? Math.min(savedEnd, segments.get(i + 1).baseOffset()) : savedEnd;
+            try {
+                sound &= scrub(log, segment, end, finished);
+            } catch (IOException | RuntimeException failure) {
+                if (threads.isShutdown()) {
+                    throw new InterruptedException();
+                }
+                if (isLive(log, segment)) {
+                    node.health().damaged(log.topicPartition(), "a restart must replace it: " + failure);
+                    sound = false;
+                }
+            }
+        }
+        return sound;
+    }
+
+    private boolean scrub(UnifiedLog log, LogSegment segment, long end, boolean finished)
+            throws IOException, InterruptedException {
+        SegmentScrub found = SegmentScrub.of(segment, log.logStartOffset(), end, finished, scrubPace);
+        while (found.damage().isPresent() || !found.fixes().isEmpty()) {
+            // A trim or a truncation may have changed the files under the reading, so only what is seen twice counts.
+            SegmentScrub again = SegmentScrub.of(segment, log.logStartOffset(), end, finished, scrubPace);
+            if (!isLive(log, segment)) {
+                return true;
+            }
+            if (again.equals(found) && !mend(log.topicPartition(), found)) {
+                return false;
+            }
+            found = again;
+        }
+        return true;
+    }
+
+    private boolean isLive(UnifiedLog log, LogSegment segment) {
+        return kafka.logs().orElse(List.of()).contains(log) && log.logSegments().contains(segment);
+    }
+
+    private boolean mend(TopicPartition partition, SegmentScrub found) throws IOException, InterruptedException {
+        if (found.damage().isPresent()) {
+            Damage damage = found.damage().get();
+            node.health().damaged(partition, damage.toString());
+            Optional<Placement.Copy> copy = kafka.placement().flatMap(placement -> placement.copy(partition));
+            return copy.isPresent() && Repairs.patch(node, copy.get(), damage, false);
+        }
+        for (SegmentScrub.IndexFix fix : found.fixes()) {
+            node.health().damaged(partition, fix.index().getFileName() + " has wrong entries");
+            fix.apply();
+        }
+        return true;
+    }
+
+    /** By the inventory, whose start can't fall again in a crash. */
+    private void eraseAll() {
+        Map<TopicPartition, Held> held = node.disk().inventory().copies();
+        erasedTo.keySet().retainAll(held.keySet());
+        held.forEach((partition, range) -> {
+            try {
+                if (range.start() > erasedTo.getOrDefault(partition, 0L)) {
+                    for (Segment first : node.files().copy(partition).segmentsFrom(range.start()).stream()
+                            .limit(1)
+                            .toList()) {
+                        TrimEraser.erase(first, range.start(), erasePace);
+                    }
+                    erasedTo.put(partition, range.start());
+                }
+            } catch (IOException | RuntimeException failure) {
+                if (!threads.isShutdown()) {
+                    LOG.warn(
+                            "Erasing the trimmed records of {} will be tried again: {}", partition, failure.toString());
+                }
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    /** Sleeps once for many small batches. */
+    private static final class Pace implements IntConsumer {
+        private static final int STEP_BYTES = 1 << 20;
+
+        private final RateLimiter limiter;
+        private int owed;
+
+        Pace(int bytesPerSecond) {
+            limiter = RateLimiter.create(bytesPerSecond);
+        }
+
+        @Override
+        public void accept(int bytes) {
+            owed += bytes;
+            if (owed >= STEP_BYTES) {
+                limiter.acquire(owed);
+                owed = 0;
+            }
+        }
+    }
+}

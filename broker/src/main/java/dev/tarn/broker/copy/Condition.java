@@ -1,0 +1,28 @@
+package dev.tarn.broker.copy;
+
+import org.apache.kafka.common.Uuid;
+
+/** What the {@link Inspector} found in a copy. */
+public sealed interface Condition {
+    /** It has all that the inventory lists. What follows that, up to {@code end}, may be saved too. */
+    record Whole(Uuid topicId, long start, long end) implements Condition {}
+
+    /** It never held a record, and is gone. */
+    record Empty() implements Condition {}
+
+    /** Saved records can't be read. */
+    record Damaged(Damage damage) implements Condition {
+        @Override
+        public String toString() {
+            return damage.toString();
+        }
+    }
+
+    /** Files, or their ends, are gone. */
+    record Lacking(String what) implements Condition {
+        @Override
+        public String toString() {
+            return what;
+        }
+    }
+}

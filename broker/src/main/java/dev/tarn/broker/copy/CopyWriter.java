@@ -1,0 +1,81 @@
+package dev.tarn.broker.copy;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.tarn.proto.CopyPart;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.OptionalInt;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
+
+/** Builds a new copy from the parts of another. Kafka makes its indexes when it opens it. */
+public final class CopyWriter {
+    private static final int SEGMENT_BYTES = 128 << 20;
+
+    private final CopyFolder folder;
+    private Segment segment;
+    private long end;
+    private OptionalInt lastEpoch = OptionalInt.empty();
+
+    /** Replaces whatever is in the folder. */
+    public CopyWriter(CopyFolder folder, Uuid topicId, CopyPart first) throws IOException {
+        this.folder = folder;
+        Utils.delete(folder.dir().toFile());
+        Files.createDirectories(folder.dir());
+        PartitionMetadataFile id = folder.metadataFile();
+        id.record(topicId);
+        id.maybeFlush();
+        // A trim can fall inside a batch.
+        end = first.getBatches().isEmpty()
+                ? first.getStart()
+                : batches(first).iterator().next().baseOffset();
+        segment = Segment.in(folder.dir(), end);
+        Files.createFile(segment.file());
+    }
+
+    public long end() {
+        return end;
+    }
+
+    /** False if the part doesn't continue the same history, as when its source has since dropped an unsaved tail. */
+    public boolean append(CopyPart part) throws IOException {
+        if (part.getBatches().isEmpty()
+                || (lastEpoch.isPresent()
+                        && !(part.hasPreviousEpoch() && part.getPreviousEpoch() == lastEpoch.getAsInt()))) {
+            return false;
+        }
+        if (Files.size(segment.file()) >= SEGMENT_BYTES) {
+            segment = Segment.in(folder.dir(), end);
+        }
+        for (RecordBatch batch : batches(part)) {
+            if (batch.baseOffset() != end || !batch.isValid()) {
+                return false;
+            }
+            end = batch.nextOffset();
+            lastEpoch = OptionalInt.of(batch.partitionLeaderEpoch());
+        }
+        try (FileChannel file = FileChannel.open(segment.file(), CREATE, APPEND)) {
+            Utils.writeFully(file, part.getBatches().asReadOnlyByteBuffer());
+        }
+        return true;
+    }
+
+    public void sync() throws IOException {
+        for (Segment written : folder.segments()) {
+            Utils.flushFileIfExists(written.file());
+        }
+        Utils.flushDir(folder.dir());
+    }
+
+    private static Iterable<? extends RecordBatch> batches(CopyPart part) {
+        ByteBuffer bytes = part.getBatches().asReadOnlyByteBuffer();
+        return MemoryRecords.readableRecords(bytes).batches();
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tarn.broker.copy;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tarn.broker.copy.Inventory.Held;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
+
+/**
+ * Checks a copy against the inventory while Kafka is stopped. It reads the whole of every segment that Kafka will
+ * recover, since Kafka cuts a log at the first bad byte, and only the ends of the others. It removes nothing but
+ * trimmed records, a torn write, and files that Kafka can make again.
+ */
+public final class Inspector {
+    private final CopyFolder folder;
+    private final Optional<Held> held;
+    private final long savedEnd;
+
+    private Inspector(CopyFolder folder, Optional<Held> held) {
+        this.folder = folder;
+        this.held = held;
+        savedEnd = held.map(Held::end).orElse(0L);
+    }
+
+    public static Condition inspect(CopyFolder folder, Optional<Held> held) throws IOException {
+        return new Inspector(folder, held).inspect();
+    }
+
+    private Condition inspect() throws IOException {
+        List<Segment> segments = folder.segments();
+        if (held.isEmpty() && (segments.isEmpty() || isUnused(segments))) {
+            Utils.delete(folder.dir().toFile());
+            return new Condition.Empty();
+        }
+        if (segments.isEmpty()) {
+            return new Condition.Lacking("its files are missing");
+        }
+        Optional<Uuid> topicId = folder.topicId();
+        if (topicId.isEmpty() || !topicId.equals(held.map(Held::topicId).or(() -> topicId))) {
+            return new Condition.Lacking("its partition.metadata is missing or wrong");
+        }
+        long first = segments.getFirst().base();
+        long start = held.map(Held::start).orElse(first);
+        if (first > start && !wasTrimmedFrom(start)) {
+            return new Condition.Lacking("its oldest segment is missing");
+        }
+        start = Math.max(start, first);
+        List<Segment> kept = folder.segmentsFrom(start);
+        for (Segment trimmed : segments.subList(0, segments.size() - kept.size())) {
+            trimmed.delete();
+        }
+        TrimEraser.erase(kept.getFirst(), start, _ -> {});
+
+        Condition found = checkSegments(topicId.get(), start, false);
+        if (found instanceof Condition.Whole whole && !epochsAreRight(start, whole.end())) {
+            found = checkSegments(topicId.get(), start, true);
+            Files.deleteIfExists(epochFile().toPath());
+        }
+        return found;
+    }
+
+    private static boolean isUnused(List<Segment> segments) throws IOException {
+        return segments.size() == 1 && Files.size(segments.getFirst().file()) == 0;
+    }
+
+    /** The inventory is a tick old. But Kafka renames what it deletes, and keeps that for many ticks. */
+    private boolean wasTrimmedFrom(long start) throws IOException {
+        return Segment.list(folder.dir(), LogFileUtils.LOG_FILE_SUFFIX + LogFileUtils.DELETED_FILE_SUFFIX).stream()
+                .anyMatch(deleted -> deleted.base() <= start);
+    }
+
+    private Condition checkSegments(Uuid topicId, long start, boolean everything) throws IOException {
+        List<Segment> segments = folder.segments();
+        for (int i = 0; ; i++) {
+            Segment segment = segments.get(i);
+            List<Segment> later = segments.subList(i + 1, segments.size());
+            long nextBase = later.isEmpty() ? Long.MAX_VALUE : later.getFirst().base();
+            if (!later.isEmpty() && !everything && endsAreRight(segment, nextBase)) {
+                continue;
+            }
+            try (BatchReader reader = segment.read().skipRest()) {
+                long end = reader.nextOffset();
+                if (end != nextBase && end < savedEnd) {
+                    return reader.atEnd()
+                            ? new Condition.Lacking("its records from offset " + end + " are missing")
+                            : new Condition.Damaged(reader.damage());
+                }
+                // After a mere kill, its last records may be in memory only.
+                try (FileChannel file = FileChannel.open(segment.file(), WRITE)) {
+                    file.truncate(reader.position()).force(true);
+                }
+                if (end != nextBase) {
+                    for (Segment unsaved : later.reversed()) {
+                        unsaved.delete();
+                    }
+                    return new Condition.Whole(topicId, start, end);
+                }
+                segment.deleteIndexes();
+            }
+        }
+    }
+
+    /** Kafka takes a finished segment's latest time from its index once, and then skips the segment by that. */
+    private static boolean endsAreRight(Segment segment, long nextBase) throws IOException {
+        ByteBuffer times = Segment.contents(segment.timeIndex());
+        int last = times.limit() - Segment.TIME_ENTRY_BYTES;
+        if (last < 0
+                || last % Segment.TIME_ENTRY_BYTES != 0
+                || !Files.exists(segment.offsetIndex())
+                || Files.size(segment.offsetIndex()) % Segment.OFFSET_ENTRY_BYTES != 0) {
+            return false;
+        }
+        long latest = times.getLong(last);
+        long latestAt = segment.base() + times.getInt(last + Long.BYTES);
+        RecordBatch named = segment.batchAt(latestAt);
+        if (named == null || named.lastOffset() != latestAt || named.maxTimestamp() != latest) {
+            return false;
+        }
+        try (BatchReader tail = segment.readNear(nextBase - 1)) {
+            RecordBatch batch = tail.next();
+            while (batch != null && batch.maxTimestamp() <= latest) {
+                batch = tail.next();
+            }
+            return batch == null && tail.atEnd() && tail.nextOffset() == nextBase;
+        }
+    }
+
+    /** Kafka's list of where each epoch begins decides what followers truncate, and has no checksum. */
+    private boolean epochsAreRight(long start, long end) throws IOException {
+        NavigableMap<Long, Integer> epochs = new TreeMap<>();
+        try {
+            new LeaderEpochCheckpointFile(epochFile(), new LogDirFailureChannel(1))
+                    .read()
+                    .forEach(entry -> epochs.put(entry.startOffset(), entry.epoch()));
+        } catch (RuntimeException unreadable) {
+            return false;
+        }
+        List<Long> probes = new ArrayList<>(List.of(end - 1));
+        probes.addAll(epochs.keySet());
+        epochs.keySet().stream().skip(1).forEach(begin -> probes.add(begin - 1));
+        for (long offset : probes) {
+            if (offset >= start && offset < end) {
+                Map.Entry<Long, Integer> listed = epochs.floorEntry(offset);
+                RecordBatch batch = folder.segmentsFrom(offset).getFirst().batchAt(offset);
+                if (listed == null || batch == null || batch.partitionLeaderEpoch() != listed.getValue()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private File epochFile() {
+        return LeaderEpochCheckpointFile.newFile(folder.dir().toFile());
+    }
+}

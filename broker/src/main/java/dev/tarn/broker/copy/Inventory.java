@@ -1,0 +1,77 @@
+package dev.tarn.broker.copy;
+
+import dev.tarn.proto.DiskInventory;
+import dev.tarn.proto.HeldRange;
+import dev.tarn.proto.HeldTopic;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/** The saved records that a disk has been seen to hold. It is kept in the stamp, under that file's checksum. */
+public record Inventory(Map<TopicPartition, Held> copies) {
+    /** The offsets from {@code start} to before {@code end}. */
+    public record Held(Uuid topicId, long start, long end) {}
+
+    public static Inventory parse(DiskInventory stored) {
+        Map<TopicPartition, Held> copies = new HashMap<>();
+        stored.getTopicsMap().forEach((name, topic) -> {
+            Uuid id = Uuid.fromString(topic.getId());
+            for (HeldRange range : topic.getPartitionsList()) {
+                copies.put(
+                        new TopicPartition(name, range.getPartition()), new Held(id, range.getStart(), range.getEnd()));
+            }
+        });
+        return new Inventory(copies);
+    }
+
+    public DiskInventory toMessage() {
+        Map<String, HeldTopic.Builder> topics = new HashMap<>();
+        copies.forEach((partition, held) -> topics.computeIfAbsent(
+                        partition.topic(),
+                        _ -> HeldTopic.newBuilder().setId(held.topicId().toString()))
+                .addPartitions(HeldRange.newBuilder()
+                        .setPartition(partition.partition())
+                        .setStart(held.start())
+                        .setEnd(held.end())));
+        DiskInventory.Builder stored = DiskInventory.newBuilder();
+        topics.forEach((name, topic) -> stored.putTopics(name, topic.build()));
+        return stored.build();
+    }
+
+    public Optional<Held> get(TopicPartition partition) {
+        return Optional.ofNullable(copies.get(partition));
+    }
+
+    /** How far the log's records are known to be saved. Kafka's own mark can fall when the leader changes. */
+    public long savedEnd(UnifiedLog log) {
+        long noted = get(log.topicPartition())
+                .filter(held -> log.topicId().equals(Optional.of(held.topicId())))
+                .map(Held::end)
+                .orElse(0L);
+        return Math.max(noted, log.highWatermark());
+    }
+
+    /** For all the logs that a running broker has. */
+    public Inventory updated(Iterable<UnifiedLog> logs) {
+        Map<TopicPartition, Held> now = new HashMap<>();
+        for (UnifiedLog log : logs) {
+            long start = log.logStartOffset();
+            long end = savedEnd(log);
+            // The folder of a log without records may not be on disk yet.
+            if (end > 0) {
+                log.topicId().ifPresent(id -> now.put(log.topicPartition(), new Held(id, start, Math.max(start, end))));
+            }
+        }
+        return new Inventory(now);
+    }
+
+    /** Without a range, the copy is struck off. */
+    public Inventory with(TopicPartition partition, Optional<Held> range) {
+        Map<TopicPartition, Held> changed = new HashMap<>(copies);
+        changed.compute(partition, (_, _) -> range.orElse(null));
+        return new Inventory(changed);
+    }
+}

@@ -1,0 +1,315 @@
+package dev.tarn.broker;
+
+import static dev.tarn.broker.LogCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.broker.copy.Segment;
+import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.LogRecord;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lost and damaged files under a running producer, with two log nodes a region. Nodes 3 to 5 have no vote. */
+@Timeout(300)
+class DamageIT {
+    private static final int[] ALL = {0, 1, 2, 3, 4, 5};
+    private static final int[] IDENTITIES = new int[ALL.length];
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private static Path root;
+
+    private static LogCluster cluster;
+    private static Writer writer;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LogCluster(root, ALL.length);
+        cluster.start(ALL);
+        cluster.awaitReady(ALL);
+        for (int node : ALL) {
+            IDENTITIES[node] = cluster.stamp(node).getIdentityChecksum();
+        }
+        writer = new Writer(cluster.config);
+    }
+
+    @AfterEach
+    void nothingElseWasHarmed() throws Exception {
+        cluster.awaitReady(ALL);
+        cluster.awaitInSync(Writer.TOPIC, 3);
+        writer.awaitProgress();
+        assertThat(writer.lostAsSeenFrom("east")).isZero();
+        writer.awaitFollowedWithoutGaps();
+        for (int node : ALL) {
+            assertThat(cluster.health(node).getDamagedMap()).isEmpty();
+            assertThat(cluster.health(node).getRefusingMap()).isEmpty();
+            assertThat(cluster.stamp(node).getIdentityChecksum())
+                    .as("not rebuilt")
+                    .isEqualTo(IDENTITIES[node]);
+        }
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        writer.close();
+    }
+
+    /** As after a power loss that takes all that was never synced. */
+    @Test
+    void nodesWithoutAVoteReturnWithOldMetadataOrNone() throws Exception {
+        Sample older = new Sample(cluster, 3, 4, 5);
+        long size = Files.size(metadataLog(3));
+        writeMoreMetadataThanOneFetchTakes(older);
+        Sample newer = new Sample(cluster, 3, 4, 5);
+        byte[] saved = newer.bytes(3);
+        cluster.kill(ALL);
+        cut(metadataLog(3), size);
+        cut(metadataLog(4), size);
+        cut(metadataLog(5), 0);
+        for (int node : new int[] {3, 5}) {
+            // As the first release left it.
+            cluster.editStamp(
+                    node,
+                    stamp -> stamp.clearMetadataEnd()
+                            .clearMetadataEpoch()
+                            .clearInventory()
+                            .clearIdentityChecksum());
+        }
+        cluster.start(ALL);
+        cluster.awaitReady(ALL);
+        newer.awaitCopiesEqual(saved);
+        newer.assertReadable("west", 0);
+    }
+
+    private static Path metadataLog(int node) throws IOException {
+        return Segment.list(cluster.files(node).metadata().dir()).getLast().file();
+    }
+
+    private static void writeMoreMetadataThanOneFetchTakes(Sample sample) throws Exception {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, sample.partition.topic());
+        try (Admin admin = new KafkaClients(cluster.config).admin()) {
+            for (int i = 0; i < 100; i++) {
+                String harmless = String.join(
+                        ",",
+                        Stream.iterate(i, n -> n + 1)
+                                .limit(4000)
+                                .map(n -> n + ":1")
+                                .toList());
+                AlterConfigOp set = new AlterConfigOp(
+                        new ConfigEntry("leader.replication.throttled.replicas", harmless), AlterConfigOp.OpType.SET);
+                admin.incrementalAlterConfigs(Map.of(topic, List.of(set))).all().get();
+            }
+        }
+    }
+
+    /** West is down, so Kafka counts on both other copies, and would elect either. */
+    @Test
+    void aLeaderAndItsFollowerEachReturnWithoutSomeFiles() throws Exception {
+        Sample folder = new Sample(cluster, 3, 4, 5);
+        Sample oldest = new Sample(cluster, 3, 4, 5);
+        Sample middle = new Sample(cluster, 4, 3, 5);
+        Sample newest = new Sample(cluster, 4, 3, 5);
+        Sample tail = new Sample(cluster, 0, 1, 2);
+        Sample flipped = new Sample(cluster, 1, 0, 2);
+        List<Sample> samples = List.of(folder, oldest, middle, newest, tail, flipped);
+        cluster.kill(2, 5);
+        for (Sample sample : samples) {
+            cluster.awaitInSync(sample.topic, 2);
+        }
+        cluster.kill(0, 1, 3, 4);
+        Utils.delete(folder.copy(3).dir().toFile());
+        Files.delete(oldest.segment(3, 0));
+        Files.delete(middle.segment(4, 1));
+        Files.delete(newest.segment(4, 2));
+        cut(tail.segment(0, 2), 50_000);
+        Sample.flip(flipped.segment(0, 2), 20_000, 3);
+        Sample.flip(flipped.segment(1, 2), 900_000 % Files.size(flipped.segment(1, 2)), 3);
+
+        cluster.start(0, 1, 3, 4);
+        cluster.awaitReady(0, 1, 3, 4);
+        for (Sample sample : samples) {
+            sample.awaitCopiesEqual(sample.bytes(sample == tail || sample == flipped ? 2 : 5));
+            sample.assertReadable("east", 0);
+        }
+        assertThat(cluster.health(3).getRepairedMap())
+                .containsEntry(folder.partition.toString(), "its files are missing")
+                .containsEntry(oldest.partition.toString(), "its oldest segment is missing");
+        cluster.start(2, 5);
+    }
+
+    @Test
+    void aNodeWaitsForAWholeCopyOfWhatItLostAndNamesIt() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        byte[] saved = sample.bytes(3);
+        stopWithNodeThreeAsTheLastLeader(sample);
+        Files.delete(sample.segment(3, 0));
+        cluster.start(3, 5);
+        eventually(
+                "it says what for",
+                () -> cluster.health(3)
+                        .getWaiting()
+                        .contains(sample.partition + " is damaged, and needs the whole one of any of [log4]"));
+        cluster.start(4);
+        cluster.awaitReady(3, 4, 5);
+        sample.awaitCopiesEqual(saved);
+    }
+
+    @Test
+    void kafkasNotesWithoutChecksumsAreNotBelieved() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        trim(sample, 10);
+        stopWithNodeThreeAsTheLastLeader(sample);
+        Path starts = cluster.files(3).dir().resolve("log-start-offset-checkpoint");
+        String line = sample.partition.topic() + " 0 10";
+        assertThat(Files.readString(starts)).contains(line);
+        Sample.flip(starts, Files.readString(starts).indexOf(line) + line.length() - 2, 3);
+        Files.writeString(sample.copy(3).dir().resolve("leader-epoch-checkpoint"), "0\n1\n9 10\n");
+        Files.writeString(cluster.files(3).dir().resolve("replication-offset-checkpoint"), "0\nx");
+        cluster.start(3);
+        eventually("it leads", () -> cluster.describe(sample.topic).getFirst().leader() != null);
+        cluster.start(4, 5);
+        cluster.awaitReady(3, 4, 5);
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config)) {
+            assertThat(admin.startOffsets(sample.topic, 1).get()).containsExactly(10L);
+        }
+        sample.assertReadable("central", 10);
+    }
+
+    private static void stopWithNodeThreeAsTheLastLeader(Sample sample) {
+        cluster.stopCleanly(5);
+        cluster.awaitInSync(sample.topic, 2);
+        cluster.stopCleanly(4);
+        cluster.awaitInSync(sample.topic, 1);
+        cluster.stopCleanly(3);
+    }
+
+    @Test
+    void flippedBitsAreReadAroundAndThenRepairedAndNamed() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        byte[] saved = sample.bytes(3);
+        long batch = saved.length / Sample.RECORDS;
+        // A record, an offset, a length and an epoch, of which Kafka's checksum covers only the first.
+        Sample.flip(sample.segment(3, 0), 5 * batch + 500, 0);
+        Sample.flip(sample.segment(3, 2), 20 * batch + 7, 0);
+        Sample.flip(sample.segment(4, 1), 30 * batch + 9, 2);
+        Sample.flip(sample.segment(5, 0), 60 * batch + 15, 1);
+        for (String region : LogCluster.REGIONS) {
+            sample.assertReadable(region, 0);
+        }
+        sample.awaitCopiesEqual(saved);
+        for (int node : new int[] {3, 4, 5}) {
+            eventually("it is named", () -> cluster.health(node).containsRepaired(sample.partition.toString()));
+        }
+    }
+
+    @Test
+    void aWrongTimeIndexIsRepaired() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        List<LogRecord> records;
+        try (Log log = new KafkaLog(cluster.config, "east")) {
+            records = KafkaLogIT.read(log.open(sample.topic, 0, 0, LogRecord.NO_EPOCH), Sample.RECORDS);
+        }
+        for (int segment : new int[] {0, 2}) {
+            Path index = Path.of(sample.segment(3, segment).toString().replace(".log", ".timeindex"));
+            Sample.flip(index, 3 * 12 + 11, 6);
+        }
+        eventually(
+                "it is named",
+                () -> cluster.health(3)
+                        .getRepairedOrDefault(sample.partition.toString(), "")
+                        .contains("timeindex"));
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config)) {
+            for (LogRecord record : records) {
+                long first = records.stream()
+                        .filter(other -> other.appendTimeMs() >= record.appendTimeMs())
+                        .findFirst()
+                        .orElseThrow()
+                        .offset();
+                assertThat(admin.offsetsAt(sample.topic, 1, record.appendTimeMs())
+                                .get())
+                        .containsExactly(first);
+            }
+        }
+    }
+
+    @Test
+    void trimmedRecordsLeaveEveryDisk() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        cluster.kill(5);
+        cluster.awaitInSync(sample.topic, 2);
+        trim(sample, 150);
+        cluster.start(5);
+        for (int node : new int[] {3, 4, 5}) {
+            eventually("they are gone", () -> !holds(node, sample, 0) && !holds(node, sample, 149));
+            assertThat(holds(node, sample, 150)).isTrue();
+        }
+        cluster.kill(3);
+        cluster.start(3);
+        cluster.awaitReady(3);
+        assertThat(cluster.health(3).getRepairedMap()).isEmpty();
+        sample.assertReadable("east", 150);
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config)) {
+            assertThat(admin.offsetsAt(sample.topic, 1, 0).get()).containsExactly(150L);
+        }
+    }
+
+    private static boolean holds(int node, Sample sample, int offset) throws IOException {
+        try (Stream<Path> files = Files.list(sample.copy(node).dir())) {
+            for (Path file : files.toList()) {
+                if (Files.readString(file, ISO_8859_1).contains("<%08d>".formatted(offset))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    @Test
+    void aTopicThatWasDeletedWhileANodeWasDownLeavesItsDisk() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        cluster.kill(5);
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config)) {
+            admin.delete(sample.topic).get();
+        }
+        cluster.start(5);
+        cluster.awaitReady(5);
+        try (Stream<Path> files = Files.walk(cluster.dir(5))) {
+            assertThat(files).noneMatch(file -> file.toString().contains(sample.partition.topic()));
+        }
+    }
+
+    private static void trim(Sample sample, long offset) throws Exception {
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config)) {
+            admin.trim(sample.topic, List.of(offset)).get();
+        }
+    }
+
+    private static void cut(Path file, long size) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.truncate(size);
+        }
+    }
+}
