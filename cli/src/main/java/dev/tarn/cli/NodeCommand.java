@@ -118,7 +118,10 @@ abstract class NodeCommand extends Subcommand {
         }
     }
 
-    @Command(name = "log", description = "Run a log node: a Kafka broker.")
+    @Command(
+            name = "log",
+            description = "Run a log node, or override those that wait.",
+            subcommands = LogOverride.class)
     static final class Log extends NodeCommand {
         Log() {
             super(Role.LOG, BrokerNode::start);

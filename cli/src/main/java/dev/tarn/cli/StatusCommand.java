@@ -86,7 +86,8 @@ final class StatusCommand extends Subcommand {
                         .addAll(overview.path("troubles")),
                 new Listing("refusals", "name", "writes_refused")
                         .addAll(overview.path("datasets").findParents("writes_refused")),
-                new Listing("nodes", "name", "role", "state").addAll(troubledNodes(regions)));
+                new Listing("nodes", "name", "role", "state").addAll(troubledNodes(regions)),
+                new Listing("log disks", "node", "state", "copy", "cause").addAll(overview.path("log_disks")));
         print(
                 overview,
                 Stream.concat(always, ifAny.filter(listing -> !listing.isEmpty()))

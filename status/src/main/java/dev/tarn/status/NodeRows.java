@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
+import dev.tarn.proto.DiskHealth;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerVitals;
@@ -31,6 +32,9 @@ final class NodeRows {
         CATCHING_UP(true),
         LAGGING(true),
         NOT_READY(true),
+        WAITING(true),
+        REFUSING(true),
+        DAMAGED(true),
         UNKNOWN(true),
         DOWN(true);
 
@@ -67,12 +71,23 @@ final class NodeRows {
         return switch (node.role()) {
             case GATEWAY -> State.UNCHECKED;
             case SERVER -> State.NOT_JOINED;
-            case LOG -> state(report, State.UP);
+            case LOG -> logState(report);
             case CONTROLLER ->
                 state(
                         report,
                         overview.recorded(region).getController().equals(node.name()) ? State.ACTIVE : State.STANDBY);
         };
+    }
+
+    private static State logState(@Nullable NodeReport report) {
+        DiskHealth disk = report == null ? DiskHealth.getDefaultInstance() : report.getDisk();
+        if (!disk.getWaiting().isEmpty()) {
+            return State.WAITING;
+        }
+        if (disk.getRefusingCount() > 0) {
+            return State.REFUSING;
+        }
+        return disk.getDamagedCount() > 0 ? State.DAMAGED : state(report, State.UP);
     }
 
     private static State state(@Nullable NodeReport report, State ifReady) {

@@ -55,6 +55,8 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         ArrayNode pushes = overview.putArray("pushes");
         ArrayNode rebuilds = overview.putArray("rebuilds");
         ArrayNode troubles = overview.putArray("troubles");
+        ArrayNode logDisks = overview.putArray("log_disks");
+        new TreeMap<>(reports).forEach((node, report) -> logDisks.addAll(DiskRows.of(node, report.getDisk())));
         for (String region : cluster.regions()) {
             report(region).getTroublesList().forEach(trouble -> describe(trouble, troubles.addObject()));
             describeRegion(region, regions.addObject());

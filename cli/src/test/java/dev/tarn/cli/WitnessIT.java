@@ -1,0 +1,238 @@
+package dev.tarn.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.TarnClient;
+import dev.tarn.client.Write;
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Servers as witnesses against a log disk that was rolled back, with two log nodes a region. The last case loses writes. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class WitnessIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static TestCluster cluster;
+    private static int written;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.create(1, WitnessIT::withSecondLogNodes);
+        cluster.local().up();
+        cluster.tarn("dataset", "create", "saved", "--bytes", "--partitions", "6");
+        writeMore();
+    }
+
+    private static ClusterConfig withSecondLogNodes(ClusterConfig config) {
+        List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+        int port = Layout.onFreePorts(1).firstPort();
+        for (NodeConfig first : config.nodes(Role.LOG)) {
+            String name = first.region() + "-log-2";
+            String dir = Path.of(first.dir()).resolveSibling(name).toString();
+            nodes.add(new NodeConfig(name, Role.LOG, first.region(), name, first.host(), first.listen(), port, dir));
+            port += NodeConfig.PORTS;
+        }
+        return new ClusterConfig(config.id(), nodes);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @Order(1)
+    void aCrashOfEverythingAndTheLossOfARegionHealsUnaided() {
+        cluster.local().kill(cluster.local().nodes());
+        launch(cluster.local().nodes(node -> !node.region().equals("west")));
+        writeMore();
+        assertAllReadable("central");
+        cluster.local().up();
+    }
+
+    @Test
+    @Order(2)
+    void theLogWaitsForTheOnlyWitnessWhileReadsGoOn() throws Exception {
+        rollEastBackWithCentralAsItsOnlyWitness();
+        awaitObjection();
+        assertAllReadable("east");
+
+        List<Path> real = new ArrayList<>();
+        for (LocalNode node : logs("central")) {
+            real.add(Files.move(dir(node), Path.of(dir(node) + ".real")));
+        }
+        launch(logs("central"));
+        eventually(() -> assertThat(cause("central-log-1")).contains("it is empty"));
+        awaitObjection();
+        cluster.local().kill(logs("central"));
+        for (int i = 0; i < real.size(); i++) {
+            replace(dir(logs("central").get(i)), real.get(i));
+        }
+
+        cluster.local().up();
+        writeMore();
+        cluster.tarn("verify", "saved");
+        List<LocalNode> servers = cluster.local().nodes(node -> node.role() == Role.SERVER);
+        cluster.local().kill(servers);
+        for (LocalNode server : servers) {
+            MoreFiles.deleteRecursively(dir(server), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        cluster.local().up();
+        assertAllReadable("west");
+    }
+
+    @Test
+    @Order(3)
+    void anOperatorCanGiveTheWritesUpAndTheWitnessStillKeepsThem() throws Exception {
+        rollEastBackWithCentralAsItsOnlyWitness();
+        awaitObjection();
+        CommandResult dryRun = cluster.run("log", "override");
+        assertThat(dryRun.exitCode()).isOne();
+        awaitObjection();
+        cluster.tarn("log", "override", "--confirm");
+        assertThat(cluster.local().start(logs("east", "west"), PATIENCE)).isEmpty();
+
+        String lastKey = "key" + (written - 1);
+        launch(logs("central"));
+        for (LocalNode witness : logs("central")) {
+            eventually(() -> assertThat(cause(witness.name())).contains("has gone on without saved records"));
+        }
+        assertThat(holds("kafka", lastKey)).isTrue();
+        cluster.tarn("log", "override", "--confirm");
+        assertThat(cluster.local().start(logs("central"), PATIENCE)).isEmpty();
+        assertThat(holds("kafka", lastKey)).isFalse();
+        assertThat(holds("kept", lastKey)).isTrue();
+    }
+
+    /** Leaves east's and west's log nodes running, on disks that look as if central had simply been lost. */
+    private static void rollEastBackWithCentralAsItsOnlyWitness() throws Exception {
+        cluster.local().kill(logs("west"));
+        for (LocalNode node : logs("east")) {
+            node.pause();
+        }
+        for (LocalNode node : logs("east")) {
+            snapshot(dir(node));
+            node.resume();
+        }
+        writeMore();
+        assertAllReadable("east");
+        cluster.local().kill(logs("east", "central"));
+        for (LocalNode node : logs("east")) {
+            replace(dir(node), Path.of(dir(node) + ".old"));
+        }
+        launch(logs("east", "west"));
+    }
+
+    /** A link keeps the stamp's inode, as a snapshot of the block device would. */
+    private static void snapshot(Path dir) throws Exception {
+        Path old = Path.of(dir + ".old");
+        assertThat(new ProcessBuilder("cp", "-a", dir.toString(), old.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Files.delete(old.resolve("stamp"));
+        Files.createLink(old.resolve("stamp"), dir.resolve("stamp"));
+    }
+
+    private static void replace(Path dir, Path with) throws IOException {
+        MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(with, dir);
+    }
+
+    private static void awaitObjection() {
+        for (LocalNode node : logs("east", "west")) {
+            eventually(() -> assertThat(cause(node.name())).contains("[central-log-1]", "has read saved records"));
+            assertThat(node.isReady()).isFalse();
+        }
+    }
+
+    private static String cause(String node) {
+        JsonNode disks = cluster.tarn("status").path("log_disks");
+        return disks.valueStream()
+                .filter(row -> row.path("node").asText().equals(node))
+                .map(row -> row.path("cause").asText())
+                .findFirst()
+                .orElse("");
+    }
+
+    private static boolean holds(String folder, String text) throws IOException {
+        for (LocalNode node : logs("central")) {
+            try (Stream<Path> files = Files.walk(dir(node).resolve(folder))) {
+                for (Path file :
+                        files.filter(path -> path.toString().endsWith(".log")).toList()) {
+                    if (new String(Files.readAllBytes(file), UTF_8).contains(text)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static void writeMore() {
+        List<Write> writes = IntStream.range(written, written + 200)
+                .mapToObj(i -> Write.put(key(i), key(i)))
+                .toList();
+        eventually(() -> {
+            try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+                client.raw("saved").write(writes);
+            }
+        });
+        written += writes.size();
+    }
+
+    private static void assertAllReadable(String region) {
+        List<byte[]> keys = IntStream.range(0, written).mapToObj(WitnessIT::key).toList();
+        try (TarnClient client = TarnClient.connect(cluster.config(), region)) {
+            RawDataset saved = client.raw("saved");
+            eventually(() -> assertThat(saved.getAll(keys).values()).containsExactlyElementsOf(keys));
+        }
+    }
+
+    private static byte[] key(int number) {
+        return ("key" + number).getBytes(UTF_8);
+    }
+
+    private static void launch(List<LocalNode> nodes) {
+        cluster.local().start(nodes, Duration.ZERO);
+    }
+
+    private static List<LocalNode> logs(String... regions) {
+        return cluster.local()
+                .nodes(node -> node.role() == Role.LOG && List.of(regions).contains(node.region()));
+    }
+
+    private static Path dir(LocalNode node) {
+        return Path.of(node.config().dir());
+    }
+
+    private static void eventually(ThrowingRunnable check) {
+        Awaitility.await().atMost(PATIENCE).ignoreExceptions().untilAsserted(check);
+    }
+}
