@@ -219,25 +219,24 @@ class RecoveryIT {
     /** The others remember it as the leader of an epoch that its disk has never heard of. */
     @Test
     void anOperatorCanTrustAnOldDiskThatLastLedTheQuorum() throws Exception {
-        int old = 0;
-        cluster.backUpWhileRunning(old);
-        for (int leader = -1; leader != old; leader = cluster.quorumLeader()) {
-            int deposed = cluster.quorumLeader();
-            cluster.signal("STOP", deposed);
-            writer.awaitProgress();
-            cluster.signal("CONT", deposed);
-            awaitWhole();
-        }
+        int gone = cluster.quorumLeader();
+        snapshotWhileRunning((gone + 1) % 3);
+        snapshotWhileRunning((gone + 2) % 3);
+        cluster.kill(gone);
+        writer.awaitProgress();
+        int old = cluster.quorumLeader();
+        int witness = 3 - gone - old;
         cluster.kill(0, 1, 2);
         cluster.restoreSnapshot(old);
-        cluster.start(0, 1);
+        cluster.start(old, witness);
         awaitOutput(old, "too few other regions");
         Files.createFile(cluster.dir(old).resolve(NodeDir.OVERRIDE_FILE));
         writer.awaitProgress();
-        assertThat(cluster.health(1).getRefusingMap()).isEmpty();
+        assertThat(cluster.health(witness).getRefusingMap()).isEmpty();
         assertThat(cluster.health(old).getRepairedMap().values())
                 .isNotEmpty()
                 .allMatch(cause -> cause.contains("older"));
+        assertNothingLost(old);
     }
 
     /** Prints how long writes stall, which is too dependent on the machine to assert. */
