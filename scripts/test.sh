@@ -16,6 +16,8 @@ fi
 
 # A module's tests may start a cluster, so modules run side by side only on a large machine.
 maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $((1 + $(nproc 2>/dev/null || echo 1) / 8)))
+# The long recovery tests add about ten minutes, and CI runs them.
+[[ -z ${TARN_LONG_TESTS:-} ]] || maven+=(-Dtarn.long=true -Dtarn.rounds=4)
 status=0
 
 lint_scripts() {
