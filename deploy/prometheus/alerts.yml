@@ -16,6 +16,33 @@ groups:
         labels: {promise: saved, severity: page}
         annotations:
           summary: "{{ $labels.node }} lacks saved writes, so one more failure stops writing. Its log says why."
+      - alert: TarnLogLost
+        expr: tarn_controller_log_lost == 1
+        for: 1m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} finds the control log gone, or not the one that it was. The servers may hold the last copies."
+          runbook: docs/runbook.md#the-log-is-lost
+      - alert: TarnDatasetLogFault
+        expr: max(tarn_controller_datasets_faulty) > 0
+        for: 1m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "The logs of {{ $value }} datasets have lost records, or can't save writes."
+          runbook: docs/runbook.md#a-datasets-log-is-at-fault
+      - alert: TarnTopicChanged
+        expr: increase(tarn_controller_topic_repairs_total[30m]) > 0
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "Something changed a topic's settings or copies, and {{ $labels.node }} put them back. Its log names the topic."
+          runbook: docs/runbook.md#a-datasets-log-is-at-fault
+      - alert: TarnStrayTopics
+        expr: tarn_controller_topics_stray > 0
+        for: 10m
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "{{ $value }} topics hold records that the control state doesn't know. They are kept."
+          runbook: docs/runbook.md#a-datasets-log-is-at-fault
       - alert: TarnDiskAlmostFull
         expr: tarn_disk_free_bytes / tarn_disk_size_bytes < 0.1
         for: 5m

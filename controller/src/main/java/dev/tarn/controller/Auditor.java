@@ -1,5 +1,7 @@
 package dev.tarn.controller;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.log.LogAdmin;
@@ -49,6 +51,7 @@ final class Auditor {
     private final Map<Long, LogFault.Kind> suspected = new HashMap<>();
 
     private final Map<Topic, String> dangers = new HashMap<>();
+    private final Set<Topic> moving = new HashSet<>();
     private long nextRoundMs;
     private int running;
 
@@ -67,6 +70,17 @@ final class Auditor {
         nextRoundMs = loop.nowMs();
     }
 
+    /** How many topics have copies that are not yet where the members are. */
+    int moving() {
+        return moving.size();
+    }
+
+    /** Forgets the topics that have been deleted. */
+    void retain(Set<Topic> topics) {
+        moving.retainAll(topics);
+        dangers.keySet().retainAll(topics);
+    }
+
     void tick() {
         space.tick();
         ClusterState state = log.state();
@@ -81,9 +95,6 @@ final class Auditor {
             nextRoundMs = loop.nowMs() + SHORTEST_ROUND_MS;
             round.addAll(state.getDatasetsMap().keySet());
             suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
-            dangers.keySet()
-                    .removeIf(topic -> topic.datasetId() != 0
-                            && States.dataset(state, topic.datasetId()).isEmpty());
             term.once("voters", admin::removeStrayVoters);
             term.once(
                     new Job(0),
@@ -152,6 +163,11 @@ final class Auditor {
 
     private void repair(Topic topic, TopicStatus status) {
         Topic named = topic.withIdentity(0);
+        if (status.misplaced()) {
+            moving.add(named);
+        } else {
+            moving.remove(named);
+        }
         Optional<String> danger = status.danger();
         if (danger.isEmpty()) {
             dangers.remove(named);

@@ -62,7 +62,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private long lastTickMs;
     private boolean claiming;
     private volatile RegionReport report = RegionReport.getDefaultInstance();
-    private volatile int strayTopics;
+    private volatile Janitor.Counts topics = Janitor.Counts.NONE;
     private volatile boolean active;
     private volatile boolean closed;
 
@@ -146,8 +146,8 @@ public final class Controller implements CallHandler, AutoCloseable {
         return log.following() ? Optional.of(Lineage.position(state())) : Optional.empty();
     }
 
-    int strayTopics() {
-        return strayTopics;
+    Janitor.Counts topics() {
+        return topics;
     }
 
     @Override
@@ -230,7 +230,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             manager = null;
         }
         active = manager != null;
-        strayTopics = manager == null ? 0 : manager.strayTopics();
+        topics = manager == null ? Janitor.Counts.NONE : manager.topics();
         report = manager == null ? RegionReport.getDefaultInstance() : manager.report();
         if (manager != null) {
             manager.tick();

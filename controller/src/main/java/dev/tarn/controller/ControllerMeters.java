@@ -29,7 +29,8 @@ record ControllerMeters(Controller controller, String region, MeterRegistry mete
         repairs(meters);
         gauge("format", () -> States.upgraded(controller.state()) ? 2 : 1);
         gauge("log.lost", () -> controller.logLost().isPresent() ? 1 : 0);
-        gauge("topics.stray", controller::strayTopics);
+        gauge("topics.stray", () -> controller.topics().stray());
+        gauge("topics.moving", () -> controller.topics().moving());
         gauge("datasets.faulty", this::faultyDatasets);
         gauge("active", () -> controller.active() ? 1 : 0);
         gauge("offset", () -> controller.state().getNextOffset());

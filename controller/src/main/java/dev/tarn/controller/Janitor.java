@@ -43,6 +43,11 @@ final class Janitor {
     private final Auditor auditor;
     private long sweptMs;
 
+    /** Of topics: those with records that nothing in the state accounts for, and those whose copies are moving. */
+    record Counts(int stray, int moving) {
+        static final Counts NONE = new Counts(0, 0);
+    }
+
     private record Job(String action, Topic topic) {}
 
     Janitor(Term term, Loop loop, ControlLog log, LogAdmin admin, Auditor auditor) {
@@ -57,6 +62,7 @@ final class Janitor {
     void tick() {
         if (!onDuty()) {
             strays.clear();
+            auditor.retain(Set.of());
             return;
         }
         auditor.tick();
@@ -71,9 +77,8 @@ final class Janitor {
         term.once(new Job("sweep", Topic.CONTROL), () -> admin.topics().thenAcceptAsync(this::sweep, loop));
     }
 
-    /** How many topics hold records that nothing in the state accounts for. */
-    int strays() {
-        return strays.size();
+    Counts counts() {
+        return new Counts(strays.size(), auditor.moving());
     }
 
     /** One region's controller is enough. */
@@ -97,6 +102,7 @@ final class Janitor {
         trimmed.keySet().retainAll(topics);
         unknownSinceMs.keySet().retainAll(topics);
         strays.retainAll(topics);
+        auditor.retain(topics);
         Set<Long> retired = Set.copyOf(log.state().getRetiredIdsList());
         Map<Long, Dataset> datasets =
                 Maps.uniqueIndex(log.state().getDatasetsMap().values(), Dataset::getId);

@@ -101,8 +101,8 @@ final class RegionManager {
         return term.current();
     }
 
-    int strayTopics() {
-        return janitor.strays();
+    Janitor.Counts topics() {
+        return janitor.counts();
     }
 
     RegionReport report() {

@@ -58,7 +58,7 @@ class IdentityTest {
         assertThat(States.healthyRegions(cluster.state())).isEmpty();
         // The controllers' state has never heard of the dataset.
         assertThat(cluster.join(cluster.admin.topics())).contains(STREAM);
-        assertThat(cluster.controllers.get("central-c0").strayTopics()).isOne();
+        assertThat(cluster.controllers.get("central-c0").topics().stray()).isOne();
     }
 
     @Test
