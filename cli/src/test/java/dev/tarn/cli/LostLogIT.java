@@ -5,6 +5,7 @@ import static dev.tarn.cli.SmallCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.client.TarnClient;
@@ -156,6 +157,11 @@ class LostLogIT {
         cluster.kafka.deleteTopics(List.of(cluster.name(Topic.CONTROL))).all().get();
         soon().until(() -> cluster.metric("tarn_controller_log_lost") == 3);
         assertServedWithoutWrites("The control log is gone");
+        JsonNode status = cluster.tarn.tarn("status");
+        assertThat(status.get("regions"))
+                .allMatch(region -> region.get("state").asText().equals("read-only"));
+        assertThat(status.get("troubles").toString())
+                .contains("The control log is gone", "trimmed: Its stream has lost");
 
         restartControllersEmpty();
         soon().until(() -> cluster.metric("tarn_controller_log_lost") == 3);

@@ -1,7 +1,5 @@
 package dev.tarn.controller;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.log.LogAdmin;
@@ -21,10 +19,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

@@ -17,6 +17,7 @@ import dev.tarn.proto.RegionSample;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
@@ -57,6 +58,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         ArrayNode troubles = overview.putArray("troubles");
         ArrayNode logDisks = overview.putArray("log_disks");
         new TreeMap<>(reports).forEach((node, report) -> logDisks.addAll(DiskRows.of(node, report.getDisk())));
+        addLogTroubles(troubles);
         for (String region : cluster.regions()) {
             report(region).getTroublesList().forEach(trouble -> describe(trouble, troubles.addObject()));
             describeRegion(region, regions.addObject());
@@ -103,6 +105,11 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         }
         boolean answers =
                 cluster.nodes(Role.CONTROLLER, region).stream().anyMatch(node -> reports.containsKey(node.name()));
+        if (cluster.nodes(Role.CONTROLLER, region).stream()
+                        .allMatch(node -> !logLost(node).isEmpty() || !reports.containsKey(node.name()))
+                && answers) {
+            return "read-only";
+        }
         if (!answers || !States.alive(state, region)) {
             return "unreachable";
         }
@@ -117,6 +124,31 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
             return "full";
         }
         return States.healthy(state, region) ? "healthy" : "impaired";
+    }
+
+    private String logLost(NodeConfig controller) {
+        return reports.getOrDefault(controller.name(), NodeReport.getDefaultInstance())
+                .getLogLost();
+    }
+
+    /** They concern no server, so the controller or the log stands in its place. */
+    private void addLogTroubles(ArrayNode troubles) {
+        for (NodeConfig node : cluster.nodes(Role.CONTROLLER)) {
+            if (!logLost(node).isEmpty()) {
+                troubles.addObject()
+                        .put("server", node.name())
+                        .put("halted", true)
+                        .put("cause", logLost(node));
+            }
+        }
+        new TreeMap<>(state.getDatasetsMap()).forEach((name, dataset) -> {
+            if (dataset.hasLogFault()) {
+                troubles.addObject()
+                        .put("server", "the log")
+                        .put("halted", false)
+                        .put("cause", name + ": " + dataset.getLogFault().getMessage());
+            }
+        });
     }
 
     private static ObjectNode describe(RegionSample sample, ObjectNode row) {

@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
@@ -281,6 +282,7 @@ public final class StateFeed {
             // It would fold the records by the rules of format 1. A client can route by a snapshot. A server gets no
             // freshness, so it never takes a stream record of a newer format for a malformed one.
             if (from < notableOffset) {
+                refuseIfMisread();
                 update.setSnapshot(snapshot(notableOffset).bytes());
             }
         } else {
@@ -299,6 +301,16 @@ public final class StateFeed {
             takeLink(reply.getSerializedSize());
         }
         return reply;
+    }
+
+    /** A client that knows only format 1 would take such a dataset for a plain one. */
+    private void refuseIfMisread() {
+        for (Dataset dataset : state.getDatasetsMap().values()) {
+            if (!dataset.getSpec().getOrderBy().isEmpty()) {
+                throw new TarnException(
+                        ErrorCode.NEWER_FORMAT, "The cluster has a dataset that needs a newer release of the client");
+            }
+        }
     }
 
     /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */
