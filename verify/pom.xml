@@ -16,5 +16,10 @@
       <artifactId>tarn-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tarn</groupId>
+      <artifactId>tarn-status</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

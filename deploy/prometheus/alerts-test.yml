@@ -30,3 +30,12 @@ tests:
       - expr: count by (node) (ALERTS{alertname="TarnReplicaCorrupt", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{node="a"}', value: 1}]
+  - name: A clock that stays behind is reported
+    interval: 1m
+    input_series:
+      - {series: 'tarn_log_clock_skew_seconds{node="a"}', values: -40x10}
+      - {series: 'tarn_log_clock_skew_seconds{node="b"}', values: 0.2x10}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="TarnClockWrong", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{node="a"}', value: 1}]

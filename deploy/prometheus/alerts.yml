@@ -71,6 +71,18 @@ groups:
 
   - name: tarn-one-version
     rules:
+      - alert: TarnClockWrong
+        expr: abs(tarn_log_clock_skew_seconds) > 1
+        for: 5m
+        labels: {promise: one-version, severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's. Runbook: A clock is wrong."
+      - alert: TarnLogTimeInDoubt
+        expr: tarn_log_clock_in_doubt == 1
+        for: 2m
+        labels: {promise: one-version, severity: page}
+        annotations:
+          summary: "Most regions' clocks don't bear out the time of {{ $labels.node }}, so pushes as of a time are refused. Runbook: A clock is wrong."
       - alert: TarnRegionBehind
         expr: tarn_controller_datasets_behind > 0 and tarn_controller_active == 1
         for: 10m

@@ -112,6 +112,20 @@ final class DatasetCommand {
                 description = "A column of event time. A write that is older there than its row is ignored.")
         String orderBy = "";
 
+        @Option(
+                names = "--keep",
+                paramLabel = "N",
+                description = "How many versions are kept to roll back to, the current one included. Default: 2.")
+        @Nullable
+        Integer keep;
+
+        @Option(
+                names = "--retire-after",
+                paramLabel = "AGE",
+                description =
+                        "Give a version up this long after another replaced it. Default: once it is one too many.")
+        Duration retireAfter = Duration.ZERO;
+
         @Override
         void run() throws IOException {
             DatasetSpec spec = spec();
@@ -153,6 +167,13 @@ final class DatasetCommand {
             if (replicas < States.FEWEST_REPLICAS || replicas > Limits.REPLICAS) {
                 throw wrongUsage("--replicas must be from " + States.FEWEST_REPLICAS + " to " + Limits.REPLICAS);
             }
+            if (keep != null) {
+                if (keep < 1 || keep > Limits.KEPT_VERSIONS) {
+                    throw wrongUsage("--keep must be from 1 to " + Limits.KEPT_VERSIONS);
+                }
+                spec.setKeep(keep);
+            }
+            spec.setRetireMs(retireAfter.toMillis());
             if (rewind != null) {
                 spec.setRewindMs(rewind.toMillis());
             }
@@ -164,7 +185,7 @@ final class DatasetCommand {
     static final class ListAll extends AdminCommand {
         @Override
         void run(Admin admin) {
-            Listing datasets = DatasetReport.listing(admin.state());
+            Listing datasets = DatasetReport.listing(admin);
             print(datasets.document(), datasets);
         }
     }

@@ -6,6 +6,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.GetDocument;
 import dev.tarn.records.Json;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,11 +33,21 @@ final class GetCommand extends Subcommand {
     @Nullable
     String token;
 
+    @Option(names = "--push", paramLabel = "ID", description = "Read this held push as it would be served.")
+    @Nullable
+    String push;
+
     @Override
     void run() {
+        if (push != null && (token != null || !push.matches("(?!0+$)\\p{XDigit}{16}"))) {
+            throw wrongUsage("--push takes an id as `tarn versions` shows it, and no --session");
+        }
         Session session = token == null ? new Session() : Session.fromToken(token);
         try (TarnClient client = connect()) {
-            print(new String(Json.write(GetDocument.read(client, name, keys, fields, session)), UTF_8));
+            GetDocument answer = push == null
+                    ? GetDocument.read(client, name, keys, fields, session)
+                    : GetDocument.readHeld(client, name, keys, fields, HexFormat.fromHexDigitsToLong(push));
+            print(new String(Json.write(answer), UTF_8));
         }
     }
 }

@@ -59,6 +59,13 @@ final class PushCommand extends Subcommand {
     boolean hold;
 
     @Option(
+            names = "--canary",
+            paramLabel = "REGION",
+            description = "Serve it in this region only, until `tarn activate` or `tarn abort`.")
+    @Nullable
+    String canary;
+
+    @Option(
             names = "--confirm",
             description =
                     "Accept an empty push, a key count far from the current version's, or a missing column or shard.")
@@ -70,6 +77,10 @@ final class PushCommand extends Subcommand {
     @Override
     void run() throws IOException {
         AsOf time = checkUsage(this::asOf);
+        if (canary != null && hold) {
+            throw wrongUsage("Give --hold or --canary, not both");
+        }
+        String trialRegion = canary == null ? null : knownRegion(canary);
         InputFiles files = new InputFiles(paths, csv.options(this::note));
         if (!confirm) {
             files.requireAllShards();
@@ -77,7 +88,17 @@ final class PushCommand extends Subcommand {
         try (files;
                 TarnClient client = connect()) {
             PushJob job = await(PushJob.begin(client, name, time, files.listedBytes()));
-            report(new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions()));
+            PushResult result =
+                    new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions());
+            if (trialRegion == null) {
+                report(result);
+            } else {
+                long version =
+                        await(client.admin().tryPush(name, result.pushId(), trialRegion, RunningPushCommand.TIMEOUT));
+                print(
+                        document(result).put("version", version).put("canary", trialRegion),
+                        RunningPushCommand.onTrial(name, trialRegion, version));
+            }
         }
     }
 
@@ -90,7 +111,7 @@ final class PushCommand extends Subcommand {
 
     private PushJob.Option[] sealOptions() {
         List<PushJob.Option> options = new ArrayList<>();
-        if (hold) {
+        if (hold || canary != null) {
             options.add(PushJob.Option.HOLD);
         }
         if (confirm) {
@@ -99,17 +120,20 @@ final class PushCommand extends Subcommand {
         return options.toArray(PushJob.Option[]::new);
     }
 
-    private void report(PushResult result) {
-        String id = DatasetRows.pushId(result.pushId());
-        String keys = Output.count(result.keys(), "key");
-        ObjectNode document = Output.object()
+    private static ObjectNode document(PushResult result) {
+        return Output.object()
                 .put("version", result.held() ? null : result.version())
                 .put("keys", result.keys())
                 .put("bytes", result.bytes())
-                .put("push", id)
+                .put("push", DatasetRows.pushId(result.pushId()))
                 .put("held", result.held());
+    }
+
+    private void report(PushResult result) {
+        String id = DatasetRows.pushId(result.pushId());
+        String keys = Output.count(result.keys(), "key");
         print(
-                document,
+                document(result),
                 result.held()
                         ? "Push %s has %s, and is held. Serve it with: tarn activate %s --push %s"
                                 .formatted(id, keys, name, id)

@@ -3,17 +3,28 @@ package dev.tarn.cli;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Admin;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "rollback", description = "Serve the previous push again, under a new number. Streamed writes stay.")
+@Command(
+        name = "rollback",
+        description = "Serve the previous push again in all regions, under a new number. Streamed writes stay.")
 final class RollbackCommand extends AdminCommand {
     @Parameters(paramLabel = "NAME", description = "The dataset.")
     String name;
 
+    @Option(names = "--to", paramLabel = "VERSION", description = "Serve this one of `tarn versions` instead.")
+    @Nullable
+    Long to;
+
     @Override
     void run(Admin admin) {
-        long version = await(admin.rollBack(name));
-        print(Output.object().put("version", version), name + " serves its previous push as version " + version + ".");
+        long version = await(to == null ? admin.rollBack(name) : admin.rollBack(name, to));
+        print(
+                Output.object().put("version", version),
+                "All regions serve %s of %s as version %d."
+                        .formatted(to == null ? "the previous push" : "version " + to, name, version));
     }
 }

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.Admin;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -19,12 +20,19 @@ import picocli.CommandLine.Parameters;
 
 /** Decides the fate of a push that is not yet a version. */
 abstract class RunningPushCommand extends AdminCommand {
+    static final Duration TIMEOUT = Duration.ofHours(1);
+
     @Parameters(paramLabel = "NAME", description = "The dataset.")
     String name;
 
     @Option(names = "--push", paramLabel = "ID", description = "Which one, if `tarn versions` lists several.")
     @Nullable
     String id;
+
+    static String onTrial(String dataset, String region, long version) {
+        return "Region %s serves version %d of %s. End the trial with `tarn activate %3$s` or `tarn abort %3$s`."
+                .formatted(region, version, dataset);
+    }
 
     final long choosePush(Admin admin, String kind, Predicate<Push> eligible) {
         List<Long> ids = await(admin.describe(name)).getPushesList().stream()
@@ -45,13 +53,28 @@ abstract class RunningPushCommand extends AdminCommand {
         return ids.getFirst();
     }
 
-    @Command(name = "activate", description = "Serve a push that was held.")
+    @Command(name = "activate", description = "Serve a push that was held, or is a canary, in all regions.")
     static final class Activate extends RunningPushCommand {
-        private static final Duration TIMEOUT = Duration.ofHours(1);
+        @Option(
+                names = "--canary",
+                paramLabel = "REGION",
+                description = "Serve it in this region only, until `tarn activate` or `tarn abort`.")
+        @Nullable
+        String canary;
 
         @Override
         void run(Admin admin) {
+            if (canary == null && regionGiven()) {
+                throw wrongUsage(
+                        "--region only says where a command runs, and activate serves the push in all regions. Leave it out, or give --canary "
+                                + region() + " to serve the push there alone");
+            }
             long pushId = choosePush(admin, "held", Push::getHeld);
+            if (canary != null) {
+                long version = await(admin.tryPush(name, pushId, knownRegion(canary), TIMEOUT));
+                print(Output.object().put("version", version).put("canary", canary), onTrial(name, canary, version));
+                return;
+            }
             await(admin.releasePush(name, pushId));
             note("Waiting for the healthy regions to serve it...");
             ClusterState state = await(admin.awaitState(seen -> !States.running(push(seen, pushId)), TIMEOUT));
@@ -71,12 +94,18 @@ abstract class RunningPushCommand extends AdminCommand {
         }
     }
 
-    @Command(name = "abort", description = "Discard a push that is held or still running.")
+    @Command(name = "abort", description = "Discard a push that is held, a canary, or still running.")
     static final class Abort extends RunningPushCommand {
         @Override
         void run(Admin admin) {
             long pushId = choosePush(admin, "held or running", push -> true);
-            await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
+            Dataset dataset = await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
+            if (States.push(dataset, pushId)
+                    .filter(push -> push.getVersion() > 0)
+                    .isPresent()) {
+                // It was a canary, and its region goes back under a new number.
+                await(admin.awaitServed(name, States.currentVersion(dataset).getNumber(), TIMEOUT));
+            }
             String push = DatasetRows.pushId(pushId);
             print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
         }

@@ -56,9 +56,14 @@ abstract class Subcommand implements Callable<Integer> {
 
     final String region() {
         String region = options().region;
-        if (region == null) {
-            return cluster().regions().getFirst();
-        }
+        return region == null ? cluster().regions().getFirst() : knownRegion(region);
+    }
+
+    final boolean regionGiven() {
+        return options().region != null;
+    }
+
+    final String knownRegion(String region) {
         if (!cluster().regions().contains(region)) {
             throw wrongUsage("The cluster has no region named " + region + "; its regions are "
                     + String.join(", ", cluster().regions()));

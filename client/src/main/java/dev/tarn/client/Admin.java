@@ -10,11 +10,14 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
+import dev.tarn.proto.TryPush;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
@@ -22,6 +25,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -129,14 +133,52 @@ public final class Admin {
                         .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
     }
 
+    /** Has one region serve a held push, and completes with its version once that region does. */
+    public CompletableFuture<Long> tryPush(String dataset, long pushId, String region, Duration timeout) {
+        TryPush.Builder trial = TryPush.newBuilder().setPushId(pushId).setRegion(region);
+        return change(dataset, Command.newBuilder().setTryPush(trial))
+                .thenCompose(asked -> awaitState(state -> onTrial(state, dataset, pushId), timeout))
+                .thenApply(state ->
+                        States.requireDataset(state, dataset, 0).getCanary().getNumber());
+    }
+
+    private static boolean onTrial(ClusterState state, String name, long pushId) {
+        Dataset dataset = States.requireDataset(state, name, 0);
+        Push push = States.push(dataset, pushId).orElse(Push.getDefaultInstance());
+        if (!States.running(push) || push.getCanaryRegion().isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    push.hasFailure()
+                            ? "The push was aborted: " + push.getFailure().getMessage()
+                            : "The push was activated in all regions meanwhile");
+        }
+        Version canary = dataset.getCanary();
+        return canary.getPushId() == pushId && States.served(state, dataset.getId(), canary.getActivatedOffset() + 1);
+    }
+
     /** Serves the previous base again, and completes with its new number once the healthy regions serve it. */
     public CompletableFuture<Long> rollBack(String dataset) {
+        return describe(dataset).thenCompose(found -> rollBack(found, Command.newBuilder()));
+    }
+
+    /** As {@link #rollBack(String)}, to any version that is kept. */
+    public CompletableFuture<Long> rollBack(String dataset, long version) {
         return describe(dataset).thenCompose(found -> {
-            long from = States.currentVersion(found).getNumber();
-            return commands.submit(found, Command.newBuilder().setRollBackFrom(from), Commands.TIMEOUT_MS)
-                    .thenCompose(changed -> awaitServed(dataset, from + 1, SERVED_TIMEOUT))
-                    .thenApply(served -> from + 1);
+            States.requireUpgraded(state(), "A rollback to a given version");
+            return rollBack(found, Command.newBuilder().setRollBackTo(version));
         });
+    }
+
+    private CompletableFuture<Long> rollBack(Dataset dataset, Command.Builder command) {
+        long from = States.currentVersion(dataset).getNumber();
+        return commands.submit(dataset, command.setRollBackFrom(from), Commands.TIMEOUT_MS)
+                .thenCompose(changed -> awaitServed(dataset.getSpec().getName(), from + 1, SERVED_TIMEOUT))
+                .thenApply(served -> from + 1);
+    }
+
+    /** Asks the servers, and leaves out those that don't answer. */
+    public CompletableFuture<StreamedKeys> streamedKeys(Collection<Dataset> datasets) {
+        return StreamedKeys.ask(transport, state(), datasets);
     }
 
     /** Completes once all healthy regions serve the version or a later one. */

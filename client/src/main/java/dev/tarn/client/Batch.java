@@ -1,15 +1,20 @@
 package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.View;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request's keys, hashed, with what its session demands of each. */
 final class Batch {
     final int[] partitions;
+    /** Negative for a held push, which is then the only one to read. */
     final long versionFloor;
 
     private final long datasetId;
@@ -33,12 +38,34 @@ final class Batch {
             partitions[i] = placement.partition(keys[i]);
         }
         Session session = request.session();
-        versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
+        versionFloor = session == null
+                ? floorOf(dataset, request.heldPush())
+                : session.floors(dataset, partitions, minPositions);
+    }
+
+    private static long floorOf(Dataset dataset, long heldPush) {
+        if (heldPush == 0) {
+            return 0;
+        }
+        if (States.push(dataset, heldPush)
+                .filter(push -> push.getHeld() && States.running(push))
+                .isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    dataset.getSpec().getName() + " has no held push "
+                            + HexFormat.of().toHexDigits(heldPush));
+        }
+        return States.previewNumber(heldPush);
+    }
+
+    /** The version to read, if the other is the newest that is known. */
+    long versionFor(long newest) {
+        return versionFloor < 0 ? versionFloor : Math.max(newest, versionFloor);
     }
 
     /** The key, if this asks for one whole value. */
     byte @Nullable [] loneKey() {
-        return keys.length == 1 && view == null ? keys[0] : null;
+        return keys.length == 1 && view == null && versionFloor >= 0 ? keys[0] : null;
     }
 
     /** Whether any answer to this would suit the other's session too. Both ask for the same lone key. */

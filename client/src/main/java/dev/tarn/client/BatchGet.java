@@ -61,7 +61,7 @@ final class BatchGet {
         this.deadlineMs = deadlineMs;
         this.admission = admission;
         this.salt = salt;
-        newestVersion = Math.max(route.newestVersion.get(), batch.versionFloor);
+        newestVersion = batch.versionFor(route.newestVersion.get());
         read = new VersionRead(newestVersion, batch.partitions);
     }
 
@@ -117,7 +117,7 @@ final class BatchGet {
     }
 
     private boolean mayFallBack() {
-        return route.fallbackFrom(read.version) >= batch.versionFloor;
+        return route.fallbackFrom(read.version) >= Math.max(0, batch.versionFloor);
     }
 
     /** Plans again for keys that went to a server that is down, since those don't wait. */
@@ -273,7 +273,7 @@ final class BatchGet {
         resumeAtMs = NEVER;
         backingOff = false;
         unreached.clear();
-        newestVersion = Math.max(newestVersion, route.newestVersion.get());
+        newestVersion = batch.versionFor(Math.max(newestVersion, route.newestVersion.get()));
         if (fellBack()) {
             moveTo(newestVersion);
         } else {

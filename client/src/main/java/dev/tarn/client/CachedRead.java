@@ -77,6 +77,7 @@ final class CachedRead {
                 whole.repeats(),
                 whole.view(),
                 whole.session(),
+                0,
                 null,
                 this,
                 whole.deadlineMs(),

@@ -72,6 +72,12 @@ public record Cut(long datasetId, Instant time, List<Long> offsets) {
         return first;
     }
 
+    /** The log's time when this was called, or a little before, however long the log takes to answer. */
+    public static CompletableFuture<Instant> logTimeAtCall(TarnClient client, Dataset dataset) {
+        long calledMs = client.loop.nowMs();
+        return logTime(client, dataset).thenApply(time -> time.minusMillis(client.loop.nowMs() - calledMs));
+    }
+
     /** A heartbeat changes nothing, so its outcome needn't be known. */
     private static TarnException unanswered(Throwable failure) {
         TarnException cause = TarnException.from(failure);

@@ -5,17 +5,29 @@ import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** How to read. Start from {@link #DEFAULT} or {@link #in}. */
+/**
+ * How to read. Start from {@link #DEFAULT}, {@link #in} or {@link #ofHeldPush}.
+ *
+ * @param heldPush 0 to read what is served
+ */
 public record ReadOptions(
         @Nullable Session session,
         Duration timeout,
-        @Nullable ReadCache cache) {
+        @Nullable ReadCache cache,
+        long heldPush) {
     private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
     /** No session, and a timeout that outlasts a failover of the log. */
     public static final ReadOptions DEFAULT = new ReadOptions(null, Duration.ofSeconds(10), null);
 
+    public ReadOptions(@Nullable Session session, Duration timeout, @Nullable ReadCache cache) {
+        this(session, timeout, cache, 0);
+    }
+
     public ReadOptions {
+        if (heldPush != 0 && (session != null || cache != null)) {
+            throw new TarnException(ErrorCode.INVALID, "A held push is read without a session or a cache");
+        }
         if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(MAX_TIMEOUT) > 0) {
             throw new TarnException(ErrorCode.INVALID, "A read's timeout must be from 1 ms to 1 hour, not " + timeout);
         }
@@ -26,12 +38,17 @@ public record ReadOptions(
         return new ReadOptions(session, DEFAULT.timeout, null);
     }
 
+    /** Reads what a held push would read as if it were served, streamed writes included. The result's version is 0. */
+    public static ReadOptions ofHeldPush(long pushId) {
+        return new ReadOptions(null, DEFAULT.timeout, null, pushId);
+    }
+
     public ReadOptions withTimeout(Duration timeout) {
-        return new ReadOptions(session, timeout, cache);
+        return new ReadOptions(session, timeout, cache, heldPush);
     }
 
     /** See {@link TarnClient#newCache}. Scores never come from a cache. */
     public ReadOptions withCache(ReadCache cache) {
-        return new ReadOptions(session, timeout, cache);
+        return new ReadOptions(session, timeout, cache, heldPush);
     }
 }

@@ -19,6 +19,7 @@ record ReadRequest(
         Repeats repeats,
         @Nullable View view,
         @Nullable Session session,
+        long heldPush,
         @Nullable ReadCache cache,
         @Nullable CachedRead cached,
         long deadlineMs,

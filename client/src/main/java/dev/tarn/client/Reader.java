@@ -71,6 +71,7 @@ final class Reader {
                 repeats,
                 view,
                 options.session(),
+                options.heldPush(),
                 cache,
                 null,
                 deadlineMs,
@@ -240,7 +241,7 @@ final class Reader {
         }
         // One more for the clock's rounding.
         long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs());
-        request.result().complete(new ReadResult<>(values, answers.version(), lagMs, dataset));
+        request.result().complete(new ReadResult<>(values, Math.max(0, answers.version()), lagMs, dataset));
     }
 
     private long remainingMs(ReadRequest request) {

@@ -44,8 +44,14 @@ final class Router {
         return route != null ? route : open(name);
     }
 
+    private @Nullable Dataset served(ClusterState from, String name) {
+        return States.dataset(from, name)
+                .map(dataset -> States.asServedIn(dataset, region))
+                .orElse(null);
+    }
+
     private synchronized @Nullable Route open(String name) {
-        Dataset dataset = state.getDatasetsMap().get(name);
+        Dataset dataset = served(state, name);
         return dataset == null ? null : routes.computeIfAbsent(name, unused -> build(state, dataset, Map.of(), null));
     }
 
@@ -72,7 +78,7 @@ final class Router {
         }
         for (String name : routes.keySet().stream().sorted().toList()) {
             Route route = routes.get(name);
-            Dataset dataset = next.getDatasetsMap().get(name);
+            Dataset dataset = served(next, name);
             if (route == null || dataset == null || dataset.getId() != route.dataset.getId()) {
                 routes.remove(name);
             } else if (serversChanged

@@ -28,7 +28,7 @@ public final class TarnClient implements AutoCloseable {
 
     private final Lifetime lifetime = new Lifetime();
     private final ClusterConfig cluster;
-    private final Loop loop;
+    final Loop loop;
     private final Log log;
     private final Runnable closeParts;
     private final ControlView control;

@@ -131,6 +131,9 @@ final class Census {
         }
         List<ReplicaReport> serving =
                 live.values().stream().filter(ReplicaReport::getServing).toList();
+        long streamedKeys =
+                serving.stream().mapToLong(ReplicaReport::getStreamedKeys).max().orElse(0);
+        report.putStreamedKeys(dataset.getId(), report.getStreamedKeysOrDefault(dataset.getId(), 0) + streamedKeys);
         if (serving.isEmpty()) {
             report.setUnservedPartitions(report.getUnservedPartitions() + 1);
         } else if (serving.size() == 1 && placement.getReplicasCount() > 1) {

@@ -7,6 +7,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -145,7 +146,7 @@ final class Cuts {
     /** Offsets alone say whether such a cut is older than the current version's. Its time is only for people. */
     private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
         List<Long> cut = begin.getCutList();
-        var current = States.currentVersion(survey.dataset);
+        Version current = States.newestVersion(survey.dataset);
         if (cut.size() != survey.ends.size() || (survey.dataset.getStreamed() && exceeds(cut, survey.ends))) {
             throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
         }

@@ -6,20 +6,24 @@ import dev.tarn.proto.Activate;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
-import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Activates the pushes that are ready, and aborts those that have failed or been abandoned. */
+/** Activates the pushes that are ready, and aborts those that have failed or been abandoned, and retires old versions. */
 final class Pushes {
     private static final Logger LOG = LoggerFactory.getLogger(Pushes.class);
     private static final long ABANDONED_AFTER_MS = 60_000;
+
+    /** For a dataset that keeps one version: reads that began before a swap have long ended. */
+    private static final long SWAP_MS = 60_000;
 
     private final Term term;
     private final ControlLog log;
@@ -27,7 +31,7 @@ final class Pushes {
 
     private record Touch(long offset, long seenMs) {}
 
-    private record Job(String action, long pushId) {}
+    private record Job(String action, long id) {}
 
     Pushes(Term term, ControlLog log) {
         this.term = term;
@@ -43,6 +47,7 @@ final class Pushes {
         ClusterState state = log.state();
         Map<Long, Touch> writing = new HashMap<>();
         for (Dataset dataset : state.getDatasetsMap().values()) {
+            retireOld(state, dataset);
             for (Push push : dataset.getPushesList()) {
                 if (push.getStage() == Push.Stage.WRITING) {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
@@ -87,11 +92,32 @@ final class Pushes {
     private void abort(Dataset dataset, long pushId, PushFailure failure) {
         term.once(new Job("abort", pushId), () -> {
             LOG.info("Aborting a push to {}: {}", dataset.getSpec().getName(), failure.getMessage());
-            return log.append(ControlFold.record(Command.newBuilder()
-                    .setDataset(dataset.getSpec().getName())
-                    .setDatasetId(dataset.getId())
-                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure))
-                    .build()));
+            return term.command(about(dataset)
+                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
         });
+    }
+
+    /** Age is counted in heartbeats, which need no clock and are never early. A region that is behind may need the old base. */
+    private void retireOld(ClusterState state, Dataset dataset) {
+        DatasetSpec spec = dataset.getSpec();
+        long afterMs = spec.getRetireMs() == 0 && spec.getKeep() == 1 ? SWAP_MS : spec.getRetireMs();
+        if (afterMs == 0 || dataset.getVersionsCount() == 1) {
+            return;
+        }
+        Version successor = dataset.getVersions(1);
+        long ageMs = (state.getHeartbeats() - successor.getActivatedHeartbeats())
+                * States.HEARTBEAT_MS
+                / state.getRegionsCount();
+        if (ageMs >= afterMs
+                && States.served(
+                        state, dataset.getId(), States.currentVersion(dataset).getActivatedOffset() + 1)) {
+            term.once(
+                    new Job("retire", dataset.getId()),
+                    () -> term.command(about(dataset).setRetireBelow(successor.getNumber())));
+        }
+    }
+
+    private static Command.Builder about(Dataset dataset) {
+        return Command.newBuilder().setDataset(dataset.getSpec().getName()).setDatasetId(dataset.getId());
     }
 }

@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.ImmutableMap;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
@@ -40,6 +41,19 @@ public final class GetDocument implements Json.Content {
                 codec -> keys.stream().map(codec::fromText).toList(),
                 fields,
                 session));
+    }
+
+    /** The same from a held push, which is in no session. */
+    public static GetDocument readHeld(
+            TarnClient client, String dataset, List<String> keys, @Nullable List<String> fields, long pushId) {
+        ReadResult<byte[]> result = TarnClient.await(client.raw(dataset)
+                .getAllAsync(
+                        current -> keys.stream()
+                                .map(DatasetCodec.of(current).keys()::fromText)
+                                .toList(),
+                        fields == null ? null : new View.Fields(fields),
+                        ReadOptions.ofHeldPush(pushId)));
+        return new GetDocument(result, fields, new Session());
     }
 
     static CompletableFuture<GetDocument> read(

@@ -17,6 +17,9 @@ public final class Limits {
     /** The records that one server goes through for one batch-get's projections or scores. */
     public static final int EXAMINED_BYTES = 1 << 30;
 
+    /** Of one dataset. Each has a base on every replica. */
+    public static final int KEPT_VERSIONS = 32;
+
     public static final int PARTITIONS = 16_384;
     /** Of a partition in one region. A read can choose among 64, which is all of them in three regions. */
     public static final int REPLICAS = 21;

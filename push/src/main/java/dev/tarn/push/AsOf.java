@@ -37,12 +37,10 @@ public final class AsOf {
         return fixed(at(time));
     }
 
-    /** That long before this call, by the log's clock and not this machine's. */
+    /** That long before the push begins, by the log's clock and not this machine's. */
     public static AsOf age(Duration age) {
-        long calledNanos = System.nanoTime();
-        return new AsOf((client, dataset) -> Cut.logTime(client, dataset)
-                .thenApply(now -> at(now.minus(age).minusNanos(System.nanoTime() - calledNanos))
-                        .build()));
+        return new AsOf((client, dataset) -> Cut.logTimeAtCall(client, dataset)
+                .thenApply(now -> at(now.minus(age)).build()));
     }
 
     /** A cut that was taken before the job read its inputs. It needs no clock. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
- * {@link #commit} or {@link #abort}. No method but {@link #compress} blocks, and any thread may call.
+ * {@link #commit} or {@link #abort}. No method but {@link #compress} and {@link #checkKeyCount} blocks, and any thread may call.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
  */
@@ -136,10 +136,21 @@ public final class PushJob {
     /** Throws if the seal would be refused for its key count. Call it before registering schemas, which is for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         if (!List.of(options).contains(Option.CONFIRM)) {
-            States.checkKeyCount(
-                    States.requireDataset(admin.state(), name(), target.datasetId()),
-                    TaskResult.manifest(target, results));
+            Manifest manifest = TaskResult.manifest(target, results);
+            States.checkKeyCount(States.requireDataset(admin.state(), name(), target.datasetId()), manifest);
+            TarnClient.await(checkStreamedKeys(manifest));
         }
+    }
+
+    /** The fold knows the size of a pushed version, but not that of one that was only streamed. */
+    private CompletableFuture<Void> checkStreamedKeys(Manifest manifest) {
+        Push push = States.push(dataset, target.pushId()).orElse(Push.getDefaultInstance());
+        if (!push.getOverStream() || !States.neverPushed(dataset, States.currentVersion(dataset))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return admin.streamedKeys(List.of(dataset))
+                .thenAccept(streamed ->
+                        States.checkStreamedKeys(dataset, manifest, streamed.atMost(dataset, push.getCutList())));
     }
 
     /** Names the attempts that count, one for each task. If that is refused, the push is aborted. */
@@ -152,7 +163,9 @@ public final class PushJob {
                 .setHold(List.of(options).contains(Option.HOLD))
                 .setConfirmed(List.of(options).contains(Option.CONFIRM))
                 .build();
-        return admin.sealPush(name(), seal)
+        CompletableFuture<Void> counted =
+                seal.getConfirmed() ? CompletableFuture.completedFuture(null) : checkStreamedKeys(seal.getManifest());
+        return counted.thenCompose(unused -> admin.sealPush(name(), seal))
                 .handle((updated, failure) -> failure == null
                         ? CompletableFuture.<Void>completedFuture(null)
                         : abortUnlessSealed(TarnException.from(failure)))
@@ -186,7 +199,10 @@ public final class PushJob {
                     Push push = push(state);
                     Manifest manifest = push.getManifest();
                     PushResult result = new PushResult(
-                            push.getId(), push.getVersion(), States.keys(manifest), States.bytes(manifest));
+                            push.getId(),
+                            push.getHeld() ? 0 : push.getVersion(),
+                            States.keys(manifest),
+                            States.bytes(manifest));
                     if (result.held()) {
                         return CompletableFuture.completedFuture(result);
                     }

@@ -44,13 +44,20 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             caller.requireNode();
         }
         switch (command.getActionCase()) {
-            case ADD_SCHEMA, OPEN_STREAM, TAKE_IDS, BEGIN_PUSH, TOUCH_PUSH, SEAL_PUSH, RELEASE_PUSH, ABORT_PUSH ->
-                caller.require(Right.WRITE, command.getDataset());
+            case ADD_SCHEMA,
+                    OPEN_STREAM,
+                    TAKE_IDS,
+                    BEGIN_PUSH,
+                    TOUCH_PUSH,
+                    SEAL_PUSH,
+                    RELEASE_PUSH,
+                    TRY_PUSH,
+                    ABORT_PUSH -> caller.require(Right.WRITE, command.getDataset());
             case CREATE_DATASET -> {
                 caller.require(Right.ADMIN, command.getDataset());
                 caller.require(Right.ADMIN, command.getCreateDataset().getSpec().getName());
             }
-            case DELETE_DATASET, ROLL_BACK_FROM, SET_QUOTA, SET_REPLICAS ->
+            case DELETE_DATASET, RETIRE_BELOW, ROLL_BACK_FROM, SET_QUOTA, SET_REPLICAS ->
                 caller.require(Right.ADMIN, command.getDataset());
             default -> caller.require(Right.ADMIN, Rights.EVERYTHING);
         }

@@ -10,6 +10,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.Keys;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -29,6 +30,8 @@ final class Pusher {
         PLAIN,
         /** Loaded, and released a little later. */
         HELD,
+        /** Served in one region for a while, and then activated, aborted or forgotten. */
+        CANARY,
         /** Has a key twice, and must never be served. */
         DUPLICATE_KEY,
         /** Given up before it is sealed. */
@@ -126,7 +129,8 @@ final class Pusher {
             world.history.add(new Event.PushSealed(job.target().pushId()));
         }
         onStage.accept(Stage.SEALING);
-        PushJob.Option[] options = kind == Kind.HELD ? PushJob.Option.values() : new PushJob.Option[0];
+        PushJob.Option[] options =
+                kind == Kind.HELD || kind == Kind.CANARY ? PushJob.Option.values() : new PushJob.Option[0];
         return job.seal(results, options)
                 .thenCompose(_ -> {
                     onStage.accept(Stage.LOADING);
@@ -134,11 +138,26 @@ final class Pusher {
                 })
                 .thenComposeAsync(
                         result -> result.held()
-                                ? client.admin()
-                                        .releasePush(Rows.DATASET, result.pushId())
-                                        .thenApply(_ -> result)
+                                ? release(job).thenApply(_ -> result)
                                 : CompletableFuture.completedFuture(result),
                         this::soon);
+    }
+
+    private CompletableFuture<?> release(PushJob job) {
+        long pushId = job.target().pushId();
+        if (kind == Kind.HELD) {
+            return client.admin().releasePush(Rows.DATASET, pushId);
+        }
+        return client.admin()
+                .tryPush(Rows.DATASET, pushId, world.pick(World.REGIONS), Duration.ofSeconds(30))
+                .thenComposeAsync(
+                        _ -> switch (world.random.nextInt(5)) {
+                            case 0 -> CompletableFuture.<Void>completedFuture(null);
+                            case 1, 2 -> job.abort("Its trial went badly");
+                            default ->
+                                client.admin().releasePush(Rows.DATASET, pushId).thenAccept(_ -> {});
+                        },
+                        step -> client.process().schedule(world.random.nextLong(3_000), step));
     }
 
     private void soon(Runnable step) {

@@ -82,7 +82,14 @@ final class RandomSchedule {
                 this::push,
                 this::oddPush,
                 this::dyingPush,
+                () -> simulation
+                        .pusher(world.pick(World.REGIONS), Pusher.Kind.CANARY)
+                        .run(),
                 () -> faults.ask(admin().rollBack(Rows.DATASET)),
+                () -> faults.ask(admin().rollBack(
+                                Rows.DATASET,
+                                world.pick(world.truth.dataset().getVersionsList())
+                                        .getNumber())),
                 () -> faults.ask(admin().addSchema(
                                 Rows.DATASET, Rows.schema(world.truth.dataset().getSchemasCount()))),
                 () -> faults.drainRegion(admin(), world.pick(regions), someTime()),

@@ -122,6 +122,8 @@ final class Simulation {
         scheduler.note(world.shape::toString);
         world.nodes().forEach(SimNode::start);
         DatasetSpec spec = DatasetSpec.newBuilder()
+                .setKeep(world.shape.keep())
+                .setRetireMs(world.shape.retireMs())
                 .setName(Rows.DATASET)
                 .addKeyColumns("id")
                 .setPartitions(world.shape.partitions())

@@ -36,6 +36,8 @@ final class Truth {
     private final List<Version> versions = new ArrayList<>();
     private final Set<ByteString> malformed = new HashSet<>();
     private ClusterState state = ControlFold.EMPTY;
+    /** The highest version that all regions serve. A canary is seen again when it becomes that. */
+    private long lastServed = -1;
 
     private record Saved(long atMs, long appendTimeMs, long key, StreamRecord record) {}
 
@@ -102,23 +104,32 @@ final class Truth {
                             ? ""
                             : "REJECTED " + outcome.rejection().getMessage()));
         }
-        States.dataset(state, Rows.DATASET)
-                .map(States::currentVersion)
-                .filter(version -> version.getNumber() == versions.size())
-                .ifPresent(this::activated);
+        States.dataset(state, Rows.DATASET).stream()
+                .flatMap(dataset -> States.readableVersions(dataset).stream())
+                .filter(version -> version.getNumber() > lastServed)
+                .toList()
+                .forEach(this::activated);
     }
 
     /** A checkpoint must read just as the version that it was made of, so it is recorded as that one. */
     private void activated(Version activated) {
+        boolean canary = !activated.getCanaryRegion().isEmpty();
+        if (canary && activated.getNumber() < versions.size()) {
+            return;
+        }
         Version version = States.push(dataset(), activated.getPushId())
                 .filter(Push::hasCheckpointOf)
                 .map(checkpoint -> versions.get((int) checkpoint.getCheckpointOf()).toBuilder()
                         .setNumber(activated.getNumber())
                         .build())
                 .orElse(activated);
-        versions.add(version);
-        Event seen = new Event.VersionSeen(
+        if (version.getNumber() == versions.size()) {
+            versions.add(version);
+        }
+        lastServed = canary ? lastServed : version.getNumber();
+        Event.VersionSeen served = new Event.VersionSeen(
                 version.getNumber(), version.getPushId(), version.getCutList(), scheduler.nowMs());
+        Event seen = canary ? new Event.CanarySeen(served) : served;
         scheduler.note(seen::toString);
         history.add(seen);
     }

@@ -18,6 +18,14 @@ public final class DatasetRows {
 
     private DatasetRows() {}
 
+    /** Its keys are those of its push or, if it has none, those that were streamed. */
+    public static ObjectNode summary(Dataset dataset, long streamedKeys) {
+        ObjectNode summary = summary(dataset).put("streamed_keys", streamedKeys);
+        return States.neverPushed(dataset, States.currentVersion(dataset))
+                ? summary.put("keys", Math.max(summary.path("keys").asLong(), streamedKeys))
+                : summary;
+    }
+
     public static ObjectNode summary(Dataset dataset) {
         DatasetSpec spec = dataset.getSpec();
         Version current = States.currentVersion(dataset);
@@ -34,11 +42,13 @@ public final class DatasetRows {
 
     public static ArrayNode versions(Dataset dataset) {
         ArrayNode versions = JSON.arrayNode();
-        for (Version version : dataset.getVersionsList()) {
+        for (Version version : States.asServedIn(dataset, dataset.getCanary().getCanaryRegion())
+                .getVersionsList()) {
             ObjectNode row = JSON.objectNode()
                     .put("version", version.getNumber())
                     .put("current", version.equals(States.currentVersion(dataset)))
                     .put("rollback", version.getRollback())
+                    .put("canary", version.getCanaryRegion().isEmpty() ? null : version.getCanaryRegion())
                     .put("as_of", version.getAsOfMs() == 0 ? null : time(version.getAsOfMs()))
                     .put("push", version.getPushId() == 0 ? null : pushId(version.getPushId()));
             versions.add(withSize(row, dataset, push(dataset, version)));
@@ -66,9 +76,10 @@ public final class DatasetRows {
     }
 
     static String stage(Push push) {
-        return push.getHeld() && States.running(push)
-                ? "held"
-                : push.getStage().name().toLowerCase(Locale.ROOT);
+        if (push.getHeld() && States.running(push)) {
+            return push.getCanaryRegion().isEmpty() ? "held" : "canary";
+        }
+        return push.getStage().name().toLowerCase(Locale.ROOT);
     }
 
     private static String time(long epochMs) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
+import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.DiskHealth;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Server;
@@ -20,6 +21,8 @@ final class NodeRows {
     /** What the Fresh promise allows. */
     private static final long FRESH_MS = 10_000;
 
+    private static final long CLOCK_SKEW_MS = 1_000;
+
     private enum State {
         UP(false),
         ACTIVE(false),
@@ -35,6 +38,8 @@ final class NodeRows {
         WAITING(true),
         REFUSING(true),
         DAMAGED(true),
+        WRONG_CLOCK(true),
+        TIME_IN_DOUBT(true),
         UNKNOWN(true),
         DOWN(true);
 
@@ -87,7 +92,9 @@ final class NodeRows {
         if (disk.getRefusingCount() > 0) {
             return State.REFUSING;
         }
-        return disk.getDamagedCount() > 0 ? State.DAMAGED : state(report, State.UP);
+        return disk.getDamagedCount() > 0
+                ? State.DAMAGED
+                : state(report, report == null ? State.UP : state(report.getClock()));
     }
 
     private static State state(@Nullable NodeReport report, State ifReady) {
@@ -95,6 +102,16 @@ final class NodeRows {
             return State.DOWN;
         }
         return report.getReady() ? ifReady : State.NOT_READY;
+    }
+
+    private static State state(ClockReport clock) {
+        if (!clock.hasLogMs()) {
+            return State.UP;
+        }
+        if (!clock.getConfirmed()) {
+            return State.TIME_IN_DOUBT;
+        }
+        return Math.abs(clock.getWallMs() - clock.getLogMs()) > CLOCK_SKEW_MS ? State.WRONG_CLOCK : State.UP;
     }
 
     private static State state(Server server, @Nullable ServerVitals vitals) {

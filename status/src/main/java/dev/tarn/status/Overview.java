@@ -175,7 +175,11 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
     }
 
     private ObjectNode describe(Dataset dataset) {
-        ObjectNode row = DatasetRows.summary(dataset);
+        long streamedKeys = cluster.regions().stream()
+                .mapToLong(region -> report(region).getStreamedKeysOrDefault(dataset.getId(), 0))
+                .max()
+                .orElse(0);
+        ObjectNode row = DatasetRows.summary(dataset, streamedKeys);
         WriteRefusals.of(state, dataset.getSpec().getName())
                 .ifPresent(refusal -> row.put("writes_refused", refusal.getMessage()));
         cluster.regions().stream()

@@ -119,14 +119,16 @@ public final class ControlFold {
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
-            case SEAL_PUSH -> PushRules.seal(dataset, command.getSealPush());
+            case SEAL_PUSH -> PushRules.seal(state, dataset, command.getSealPush());
             case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());
-            case ABORT_PUSH -> PushRules.abort(dataset, command.getAbortPush());
-            case ROLL_BACK_FROM -> VersionRules.rollBack(dataset, offset, command.getRollBackFrom());
+            case ABORT_PUSH -> PushRules.abort(state, dataset, offset, command.getAbortPush());
+            case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);
+            case TRY_PUSH -> CanaryRules.request(state, dataset, command.getTryPush());
+            case RETIRE_BELOW -> VersionRules.retireBelow(state, dataset, command.getRetireBelow());
             default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());
         }
         TopicRules.identify(state, dataset, command.getBeginPush().getPushId(), command.getTopicId());
-        return dataset.build();
+        return VersionRules.stamped(state, dataset, offset).build();
     }
 
     private static void decision(ClusterState.Builder state, long offset, Decision decision) {

@@ -45,6 +45,7 @@ final class DatasetRules {
                 throw Rejections.invalid("Writes can be ordered only by a record's column that is not part of its key");
             }
         }
+        checkKept(state, spec);
         checkNewId(state, id);
         List<Long> zeros = Collections.nCopies(spec.getPartitions(), 0L);
         Dataset.Builder dataset = Dataset.newBuilder()
@@ -81,6 +82,16 @@ final class DatasetRules {
         }
         if (spec.getRewindMs() < 0 || spec.getTtlMs() < 0 || spec.getCheckpointMs() < 0) {
             throw Rejections.invalid("The rewind, the time to live and the checkpoint age can't be negative");
+        }
+    }
+
+    private static void checkKept(ClusterState.Builder state, DatasetSpec spec) {
+        if (spec.getKeep() != 0 || spec.getRetireMs() != 0) {
+            States.requireUpgraded(state, "Choosing which versions are kept");
+        }
+        if (spec.getKeep() < 0 || spec.getKeep() > Limits.KEPT_VERSIONS || spec.getRetireMs() < 0) {
+            throw Rejections.invalid(
+                    "A dataset keeps 1 to " + Limits.KEPT_VERSIONS + " versions, for a time that isn't negative");
         }
     }
 

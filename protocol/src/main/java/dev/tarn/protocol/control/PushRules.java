@@ -11,6 +11,7 @@ import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.time.Instant;
 import java.util.List;
@@ -19,6 +20,10 @@ import java.util.List;
 final class PushRules {
     /** Below this many keys, a large ratio between two versions says little. */
     private static final long FEW_KEYS = 100;
+
+    private static final int MOST_RUNNING = 16;
+    private static final int MOST_ATTEMPTS = 1 << 18;
+    private static final int FAILURE_CHARS = 4_096;
 
     private PushRules() {}
 
@@ -29,19 +34,25 @@ final class PushRules {
         }
         DatasetRules.checkNewId(state, begin.getPushId());
         checkRoom(state, dataset, begin.getExpectedBytes());
+        if (States.upgraded(state)
+                && dataset.getPushesList().stream().filter(States::running).count() >= MOST_RUNNING) {
+            throw Rejections.conflict("Dataset " + dataset.getSpec().getName() + " has " + MOST_RUNNING
+                    + " pushes that are running or held. Wait, or end some with `tarn abort`");
+        }
         long asOfMs = asOfMs(dataset, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
         // Data that is no older than the current version's reflects all that lies below that version's cut.
         List<Long> cut = VersionRules.highest(
-                begin.getCutList(), States.currentVersion(dataset).getCutList());
+                begin.getCutList(), States.newestVersion(dataset).getCutList());
         Push.Builder push = Push.newBuilder();
         if (begin.hasCheckpointOf()) {
             checkCheckpoint(dataset, begin.getCheckpointOf());
             push.setCheckpointOf(begin.getCheckpointOf());
         } else {
             abortCheckpoint(dataset, "A push began");
+            push.setOverStream(States.upgraded(state) && dataset.getStreamed());
         }
         if (States.upgraded(state)) {
             describeStream(push, dataset, begin, cut);
@@ -89,12 +100,10 @@ final class PushRules {
         dataset.getPushesList().stream()
                 .filter(push -> push.hasCheckpointOf() && States.running(push))
                 .findFirst()
-                .ifPresent(push -> abort(
+                .ifPresent(push -> markAborted(
                         dataset,
-                        AbortPush.newBuilder()
-                                .setPushId(push.getId())
-                                .setFailure(PushFailure.newBuilder().setMessage(reason))
-                                .build()));
+                        push,
+                        PushFailure.newBuilder().setMessage(reason).build()));
     }
 
     private static void checkRoom(ClusterState.Builder state, Dataset.Builder dataset, long bytes) {
@@ -114,7 +123,7 @@ final class PushRules {
     }
 
     private static long asOfMs(Dataset.Builder dataset, BeginPush begin) {
-        Version current = States.currentVersion(dataset);
+        Version current = States.newestVersion(dataset);
         if (begin.hasNow()) {
             // Controllers' clocks differ, and "now" is never older than a version, or a push that began earlier.
             return dataset.getPushesList().stream()
@@ -147,7 +156,10 @@ final class PushRules {
         }
     }
 
-    static void seal(Dataset.Builder dataset, SealPush seal) {
+    static void seal(ClusterState.Builder state, Dataset.Builder dataset, SealPush seal) {
+        if (States.upgraded(state)) {
+            Limits.check("The number of a push's tasks", seal.getManifest().getAttemptsCount(), MOST_ATTEMPTS);
+        }
         Push push = notAborted(dataset, seal.getPushId());
         if (push.getStage() != Push.Stage.WRITING) {
             if (push.hasManifest() && !push.getManifest().equals(seal.getManifest())) {
@@ -189,23 +201,53 @@ final class PushRules {
         }
     }
 
+    static void checkStreamedKeys(Dataset dataset, long keys, long streamed) {
+        if (streamed >= FEW_KEYS && 2 * keys < streamed) {
+            throw Rejections.conflict(
+                    "The push has " + keys + " keys, but " + dataset.getSpec().getName() + " has " + streamed
+                            + " streamed ones, and it replaces all from before its as-of time. If that is intended, confirm it (--confirm)");
+        }
+    }
+
     static void release(Dataset.Builder dataset, long pushId) {
         Push push = notAborted(dataset, pushId);
         if (push.getStage() == Push.Stage.WRITING) {
             throw Rejections.conflict("The push is still being written");
         }
-        replace(dataset, push.toBuilder().setHeld(false));
+        replace(dataset, push.toBuilder().setHeld(false).clearCanaryRegion());
     }
 
-    static void abort(Dataset.Builder dataset, AbortPush abort) {
-        Push push = require(dataset, abort.getPushId());
+    static void abort(ClusterState.Builder state, Dataset.Builder dataset, long offset, AbortPush abort) {
+        PushFailure.Builder failure = abort.getFailure().toBuilder();
+        if (States.upgraded(state)) {
+            failure.setMessage(failure.getMessage()
+                    .codePoints()
+                    .limit(FAILURE_CHARS)
+                    .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                    .toString());
+            if (failure.getDuplicateKey().size() > Limits.KEY_BYTES) {
+                failure.clearDuplicateKey();
+            }
+        }
+        abort(dataset, offset, abort.getPushId(), failure.build());
+    }
+
+    static void abort(Dataset.Builder dataset, long offset, long pushId, PushFailure failure) {
+        Push push = require(dataset, pushId);
         if (push.getStage() == Push.Stage.ACTIVATED) {
             throw Rejections.conflict("The push is already version " + push.getVersion() + "; roll back to undo it");
         }
-        if (States.running(push)) {
-            replace(dataset, push.toBuilder().setStage(Push.Stage.ABORTED).setFailure(abort.getFailure()));
-            VersionRules.dropUnneeded(dataset);
+        if (CanaryRules.onTrial(dataset, pushId)) {
+            CanaryRules.reject(dataset, offset);
         }
+        if (States.running(push)) {
+            markAborted(dataset, push, failure);
+        }
+    }
+
+    private static void markAborted(Dataset.Builder dataset, Push push, PushFailure failure) {
+        replace(dataset, push.toBuilder().setStage(Push.Stage.ABORTED).setFailure(failure));
+        VersionRules.dropUnneeded(dataset);
     }
 
     static Push notAborted(Dataset.Builder dataset, long pushId) {

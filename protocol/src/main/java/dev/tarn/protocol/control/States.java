@@ -13,6 +13,7 @@ import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -145,6 +146,11 @@ public final class States {
         return dataset;
     }
 
+    /** Refuses a first push that is far smaller than the stream that it replaces. Only servers can count that. */
+    public static void checkStreamedKeys(Dataset dataset, Manifest manifest, long streamedKeys) {
+        PushRules.checkStreamedKeys(dataset, keys(manifest), streamedKeys);
+    }
+
     /** Refuses a manifest as the fold would refuse its seal, unless that is confirmed. */
     public static void checkKeyCount(Dataset dataset, Manifest manifest) {
         PushRules.checkKeyCount(dataset, keys(manifest));
@@ -152,6 +158,49 @@ public final class States {
 
     public static Version currentVersion(DatasetOrBuilder dataset) {
         return dataset.getVersions(dataset.getVersionsCount() - 1);
+    }
+
+    /** The canary if there is one, and otherwise the current version. */
+    public static Version newestVersion(DatasetOrBuilder dataset) {
+        return dataset.hasCanary() ? dataset.getCanary() : currentVersion(dataset);
+    }
+
+    /** The dataset as a region's reads see it: where a canary is on trial, that is the current version. */
+    public static Dataset asServedIn(Dataset dataset, String region) {
+        return dataset.hasCanary()
+                        && dataset.getCanary().getCanaryRegion().equals(region)
+                        && !currentVersion(dataset).equals(dataset.getCanary())
+                ? dataset.toBuilder().addVersions(dataset.getCanary()).build()
+                : dataset;
+    }
+
+    /** All that a replica answers for: the kept versions, a canary, and each held push under its {@link #previewNumber}. */
+    public static List<Version> readableVersions(Dataset dataset) {
+        List<Version> versions = new ArrayList<>(dataset.getVersionsList());
+        if (dataset.hasCanary()) {
+            versions.add(dataset.getCanary());
+        }
+        dataset.getPushesList().stream()
+                .filter(push -> push.getHeld() && running(push))
+                .forEach(push -> versions.add(Version.newBuilder()
+                        .setNumber(previewNumber(push.getId()))
+                        .setPushId(push.getId())
+                        .addAllCut(push.getCutList())
+                        .addAllMinPosition(minPosition(push))
+                        .build()));
+        return versions;
+    }
+
+    /** Negative, and so no version's. */
+    public static long previewNumber(long pushId) {
+        return pushId | Long.MIN_VALUE;
+    }
+
+    /** Whether a version is only what was streamed. */
+    public static boolean neverPushed(DatasetOrBuilder dataset, Version version) {
+        return push(dataset, version.getPushId())
+                .map(push -> push.hasOver() && push.getOver() == 0)
+                .orElse(true);
     }
 
     /** The kept version of that number. */

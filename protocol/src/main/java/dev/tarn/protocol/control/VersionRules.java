@@ -14,11 +14,12 @@ import java.util.stream.Stream;
 /**
  * The fold's rules for versions.
  *
- * <p>No running push has a cut or an as-of time before the current version's: a push can't begin so, an activation
+ * <p>No running push has a cut or an as-of time before the newest version's: a push can't begin so, an activation
  * aborts those that it overtakes, and a rollback only lowers the bar.
  */
 final class VersionRules {
-    private static final int VERSIONS_KEPT = 2;
+    /** Replicas that lag need the previous version through a swap. A dataset that keeps one retires it soon after. */
+    private static final int FEWEST_KEPT = 2;
 
     /** So that a pusher can still learn what became of its push. */
     private static final int ENDED_PUSHES_KEPT = 8;
@@ -34,22 +35,52 @@ final class VersionRules {
         if (push.getStage() != Push.Stage.SEALED || push.getHeld() || !States.readyToActivate(state, push.getId())) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
-        Version version = addVersion(
-                dataset,
-                offset,
-                Version.newBuilder()
-                        .setPushId(push.getId())
-                        .addAllCut(push.getCutList())
-                        .addAllMinPosition(States.minPosition(push))
-                        .setAsOfMs(push.getAsOfMs()));
-        PushRules.replace(
-                dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()));
+        if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
+            PushRules.abort(
+                    dataset,
+                    offset,
+                    dataset.getCanary().getPushId(),
+                    PushFailure.newBuilder()
+                            .setMessage("A more recent push ended its trial")
+                            .build());
+        }
+        Version version = numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset));
+        if (push.getCanaryRegion().isEmpty()) {
+            dataset.clearCanary().addVersions(version);
+            PushRules.replace(
+                    dataset, push.toBuilder().setStage(Push.Stage.ACTIVATED).setVersion(version.getNumber()));
+        } else {
+            CanaryRules.begin(dataset, push, version);
+        }
         abortOvertaken(dataset, version);
         dropUnneeded(dataset);
-        state.putDatasets(activate.getDataset(), dataset.build());
+        state.putDatasets(activate.getDataset(), stamped(state, dataset, offset).build());
     }
 
-    private static void abortOvertaken(Dataset.Builder dataset, Version version) {
+    private static Version.Builder versionOf(ClusterState.Builder state, Dataset.Builder dataset, Push push) {
+        Version current = States.currentVersion(dataset);
+        Version.Builder version = Version.newBuilder()
+                .setPushId(push.getId())
+                .addAllCut(push.getCutList())
+                .addAllMinPosition(States.minPosition(push))
+                .setAsOfMs(push.getAsOfMs());
+        if (push.hasCheckpointOf()) {
+            return current.hasPreviousPush() ? version.setPreviousPush(current.getPreviousPush()) : version;
+        }
+        // Beneath a first push there is something to go back to only if it was streamed.
+        boolean reversible = States.upgraded(state) && (current.getPushId() != 0 || push.getOverStream());
+        return reversible ? version.setPreviousPush(current.getPushId()) : version;
+    }
+
+    /** Dates a version that the record at this offset made current. */
+    static Dataset.Builder stamped(ClusterState.Builder state, Dataset.Builder dataset, long offset) {
+        if (States.upgraded(state) && States.currentVersion(dataset).getActivatedOffset() == offset) {
+            dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setActivatedHeartbeats(state.getHeartbeats());
+        }
+        return dataset;
+    }
+
+    static void abortOvertaken(Dataset.Builder dataset, Version version) {
         boolean beganEarlier = true;
         for (Push push : List.copyOf(dataset.getPushesList())) {
             beganEarlier &= push.getId() != version.getPushId();
@@ -68,49 +99,35 @@ final class VersionRules {
         }
     }
 
-    static void rollBack(Dataset.Builder dataset, long offset, long from) {
-        if (States.version(dataset, from + 1).filter(Version::getRollback).isPresent()) {
-            return;
-        }
-        Version current = States.currentVersion(dataset);
-        String name = dataset.getSpec().getName();
-        // First, since checkpoints keep changing the number, and trying again would not help.
-        if (States.push(dataset, current.getPushId())
-                .filter(Push::hasCheckpointOf)
-                .isPresent()) {
-            throw Rejections.conflict("Version " + current.getNumber() + " of " + name
-                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
-        }
-        if (current.getNumber() != from) {
-            throw Rejections.conflict("Dataset " + name + " is at version " + current.getNumber() + ", not " + from);
-        }
-        if (current.getRollback()) {
-            throw Rejections.conflict("Version " + from + " of " + name
-                    + " is already a rollback, and no earlier base is kept. Push again to change the data");
-        }
-        Version previous = States.version(dataset, from - 1)
-                .filter(version -> version.getPushId() != 0)
-                .orElseThrow(() -> Rejections.conflict("Dataset " + name + " has no earlier push to roll back to"));
-        PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
-        addVersion(dataset, offset, previous.toBuilder().setRollback(true));
-        dropUnneeded(dataset);
+    /** Makes a kept version current again, as the successor of the newest. It then has only its new number. */
+    static Version restore(Dataset.Builder dataset, long offset, Version kept, Version newest) {
+        Version restored = numbered(kept.toBuilder().setRollback(true), offset, newest);
+        dataset.removeVersions(dataset.getVersionsList().indexOf(kept));
+        dataset.addVersions(restored);
+        return restored;
     }
 
-    private static Version addVersion(Dataset.Builder dataset, long offset, Version.Builder version) {
-        Version current = States.currentVersion(dataset);
-        List<Long> minPosition = highest(version.getMinPositionList(), current.getMinPositionList());
-        Version added = version.setNumber(current.getNumber() + 1)
+    private static Version numbered(Version.Builder version, long offset, Version before) {
+        List<Long> minPosition = highest(version.getMinPositionList(), before.getMinPositionList());
+        return version.setNumber(before.getNumber() + 1)
                 .setActivatedOffset(offset)
                 .clearMinPosition()
                 .addAllMinPosition(minPosition)
                 .build();
-        dataset.addVersions(added);
-        return added;
+    }
+
+    static void retireBelow(ClusterState.Builder state, Dataset.Builder dataset, long number) {
+        States.requireUpgraded(state, "Retiring a version");
+        while (dataset.getVersionsCount() > 1 && dataset.getVersions(0).getNumber() < number) {
+            dataset.removeVersions(0);
+        }
+        dropUnneeded(dataset);
     }
 
     /** Retires old versions, forgets old pushes, and raises the trim mark to the lowest cut still needed. */
     static void dropUnneeded(Dataset.Builder dataset) {
-        while (dataset.getVersionsCount() > VERSIONS_KEPT) {
+        while (dataset.getVersionsCount()
+                > Math.max(FEWEST_KEPT, dataset.getSpec().getKeep())) {
             dataset.removeVersions(0);
         }
         List<Push> needed = States.neededPushes(dataset);

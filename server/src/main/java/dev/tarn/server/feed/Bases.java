@@ -75,7 +75,7 @@ final class Bases {
     /** The kept versions whose bases are whole here, and whose deltas are ready. */
     List<HeldVersion> heldVersions(HostedDeltas deltas) {
         int partition = replica.id().partition();
-        return replica.dataset().getVersionsList().stream()
+        return States.readableVersions(replica.dataset()).stream()
                 .flatMap(version -> deltas
                         .ready(version.getPushId())
                         .map(layers -> new HeldVersion(version.getNumber(), layers, version.getMinPosition(partition)))

@@ -178,7 +178,13 @@ public final class Replicas {
                 .flatMap(replica -> replica.openView().stream())
                 .toList();
         try {
-            host.catalog().publish(datasets.values(), views);
+            host.catalog()
+                    .publish(
+                            datasets.values().stream()
+                                    .map(dataset -> States.asServedIn(
+                                            dataset, host.node().region()))
+                                    .toList(),
+                            views);
             unpublished = "";
         } catch (RuntimeException e) {
             LOG.error("Can't apply the control state. Reads go on with an earlier one, and a lag that grows", e);

@@ -84,7 +84,7 @@ final class BatchRead {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
-        freshAsOfMs = request.version() < found.currentVersion()
+        freshAsOfMs = request.version() < found.currentVersionFor(request.version())
                 ? found.controlFreshAsOfMs(request.version())
                 : behindFreshAsOfMs;
         if (slots.length < request.count()) {
@@ -132,7 +132,7 @@ final class BatchRead {
 
     /** Whether the request knows of a version or a write that should arrive here soon. */
     boolean isAhead() {
-        return request.version() > source().currentVersion() || !awaitedPositions.isEmpty();
+        return request.version() > source().currentVersionFor(request.version()) || !awaitedPositions.isEmpty();
     }
 
     WaitingReads.Goal awaited() {
@@ -173,7 +173,11 @@ final class BatchRead {
             writeAnswers(out, view, storedBytes);
             replyBytes = out.writerIndex() - start;
             ReplyCodec.writeHeader(
-                    out.writerIndex(start), source().currentVersion(), lagMs(nowMs), request.count(), storedBytes);
+                    out.writerIndex(start),
+                    source().currentVersionFor(request.version()),
+                    lagMs(nowMs),
+                    request.count(),
+                    storedBytes);
             return out.writerIndex(start + replyBytes);
         } catch (RuntimeException e) {
             out.release();

@@ -57,6 +57,15 @@ public final class DatasetView {
         return currentVersion;
     }
 
+    /** What a reply to a read of this version gives as current. A canary or a held push is not behind the current one. */
+    public long currentVersionFor(long asked) {
+        return asked < 0
+                        || (asked > currentVersion
+                                && asked == dataset.getCanary().getNumber())
+                ? asked
+                : currentVersion;
+    }
+
     public int partitions() {
         return replicas.length;
     }

@@ -65,6 +65,9 @@ public final class Checker {
     private final Writes writes;
     private final TimeToLive life;
     private final Map<Long, Settled> settled = new HashMap<>();
+    /** A canary that is still on trial at the end must agree only with itself. */
+    private final Map<Long, Settled> settledOnTrial = new HashMap<>();
+
     private final List<Stale> staleReads = new ArrayList<>();
     private long reads;
     private boolean compared;
@@ -97,7 +100,7 @@ public final class Checker {
             Stream.of(Promise.values()).forEach(promise -> findings.untested(promise, reason));
         }
         long unread = writes.saved().stream()
-                .filter(write -> !settled.containsKey(write.key()))
+                .filter(write -> !settled.containsKey(write.key()) && !settledOnTrial.containsKey(write.key()))
                 .count();
         if (unread > 0) {
             findings.untested(SAVED, unread + " saved writes were not read back at the end");
@@ -225,7 +228,8 @@ public final class Checker {
         }
 
         private void checkAgreement(Settled now) {
-            Settled before = settled.put(now.answer().key(), now);
+            Settled before = (versions.onTrial(now.read().version()) ? settledOnTrial : settled)
+                    .put(now.answer().key(), now);
             if (before != null) {
                 boolean expiredBetween = life.ttlMs() > 0
                         && before.answer().showsWrite() != now.answer().showsWrite();

@@ -3,6 +3,7 @@ package dev.tarn.verify.check;
 import static dev.tarn.verify.history.Promise.ONE_VERSION;
 import static dev.tarn.verify.history.Promise.WRITTEN;
 
+import dev.tarn.verify.history.Event.CanarySeen;
 import dev.tarn.verify.history.Event.PushBegun;
 import dev.tarn.verify.history.Event.PushSealed;
 import dev.tarn.verify.history.Event.VersionSeen;
@@ -31,6 +32,7 @@ final class Versions {
     private final Map<Long, long[]> minPositions = new HashMap<>();
     private final Map<Long, PushBegun> pushes = new HashMap<>();
     private final Set<Long> sealed = new HashSet<>();
+    private final Set<Long> servedEverywhere;
 
     Versions(List<History> histories, Findings findings) {
         for (History history : histories) {
@@ -38,6 +40,8 @@ final class Versions {
             history.events(PushSealed.class).forEach(push -> sealed.add(push.pushId()));
         }
         histories.forEach(history -> history.events(VersionSeen.class).forEach(seen -> add(seen, findings)));
+        servedEverywhere = Set.copyOf(byNumber.keySet());
+        histories.forEach(history -> history.events(CanarySeen.class).forEach(seen -> add(seen.version(), findings)));
         long[] highest = new long[partitions()];
         for (VersionSeen version : byNumber.values()) {
             for (int partition = 0; partition < highest.length; partition++) {
@@ -57,6 +61,11 @@ final class Versions {
                 WRITTEN,
                 seen.pushId() == 0 || sealed.contains(seen.pushId()),
                 () -> "A push that was never sealed became a version: " + seen);
+    }
+
+    /** Whether the version was only ever a canary. */
+    boolean onTrial(long number) {
+        return !servedEverywhere.contains(number);
     }
 
     int partitions() {

@@ -70,6 +70,9 @@ public sealed interface Event {
      */
     record TimeToLive(long ttlMs, long slackMs) implements Event {}
 
+    /** The control state showed this version on trial in one region. Others needn't serve it. */
+    record CanarySeen(VersionSeen version) implements Event {}
+
     /** The outcome of comparing all replicas. */
     record Compared(int replicas, List<String> findings) implements Event {}
 

@@ -13,6 +13,7 @@ import dev.tarn.client.WriteResult.Outcome;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
@@ -65,7 +66,7 @@ public final class Traffic {
     private final NavigableMap<String, TarnClient> clients = new TreeMap<>();
     private final Map<String, Long> clientIds = new HashMap<>();
     private final Queue<Visitor> visitors = new ArrayDeque<>();
-    private final Set<Event.VersionSeen> versionsSeen = new HashSet<>();
+    private final Set<Event> versionsSeen = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private long lastId;
     private int inFlight;
@@ -262,9 +263,13 @@ public final class Traffic {
         if (versionsSeen.isEmpty()) {
             history.add(new Event.TimeToLive(dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS));
         }
-        for (Version version : dataset.getVersionsList()) {
-            Function<Long, Event.VersionSeen> seenAt =
-                    atMs -> new Event.VersionSeen(version.getNumber(), version.getPushId(), version.getCutList(), atMs);
+        for (Version version : States.asServedIn(dataset, dataset.getCanary().getCanaryRegion())
+                .getVersionsList()) {
+            Function<Long, Event> seenAt = atMs -> {
+                Event.VersionSeen seen =
+                        new Event.VersionSeen(version.getNumber(), version.getPushId(), version.getCutList(), atMs);
+                return version.getCanaryRegion().isEmpty() ? seen : new Event.CanarySeen(seen);
+            };
             if (versionsSeen.add(seenAt.apply(0L))) {
                 history.add(seenAt.apply(loop.nowMs()));
             }

@@ -349,4 +349,20 @@ class CheckerTest {
         long put = story.save(1, PUT);
         plant(() -> story.read(false, Answer.all(1, EMPTY), Answer.all(1, put)), ONE_VERSION);
     }
+
+    @Test
+    void aSessionLeavesACanaryBehind() {
+        long base = story.push();
+        long canary = story.begin();
+        story.history.add(new Event.PushSealed(canary));
+        story.history.add(new Event.CanarySeen(new Event.VersionSeen(2, canary, List.of(0L), story.nowMs)));
+        story.nowMs += 60_000;
+        story.lagMs = 0;
+        story.read(1, base);
+        story.session = 7;
+        story.version = 2;
+        story.read(1, -canary);
+        story.version = 1;
+        plant(() -> story.read(1, base), FORWARD);
+    }
 }

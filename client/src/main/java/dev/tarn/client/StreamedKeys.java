@@ -1,0 +1,80 @@
+package dev.tarn.client;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** How many keys some datasets' streams have, as their partitions' leaders say. */
+public final class StreamedKeys {
+    private static final long TIMEOUT_MS = 2_000;
+
+    private record Partition(long datasetId, int number) {}
+
+    /** Of each partition, the report of the replica that is furthest. */
+    private final Map<Partition, ReplicaReport> reports = new ConcurrentHashMap<>();
+
+    private StreamedKeys() {}
+
+    /** Never fails. A server that doesn't answer is left out. */
+    static CompletableFuture<StreamedKeys> ask(Transport transport, ClusterState state, Collection<Dataset> datasets) {
+        StreamedKeys keys = new StreamedKeys();
+        Call call = Call.newBuilder()
+                .setDescribeServer(Nothing.getDefaultInstance())
+                .build();
+        CompletableFuture<?>[] calls = datasets.stream()
+                .filter(Dataset::getStreamed)
+                .flatMap(dataset -> leaders(state, dataset))
+                .distinct()
+                .map(address -> transport
+                        .call(address, call, TIMEOUT_MS)
+                        .thenAccept(reply ->
+                                reply.getServerReport().getReplicasList().forEach(keys::add)))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls).handle((done, failure) -> keys);
+    }
+
+    private static Stream<String> leaders(ClusterState state, Dataset dataset) {
+        return States.healthyRegions(state).stream()
+                .flatMap(region -> IntStream.range(0, dataset.getSpec().getPartitions())
+                        .mapToObj(partition -> States.placement(dataset, region, partition)))
+                .flatMap(placement -> placement.getReplicasList().stream().limit(1))
+                .map(name -> state.getServersOrDefault(name, Server.getDefaultInstance()))
+                .filter(Server::getUp)
+                .map(Server::getAddress);
+    }
+
+    private void add(ReplicaReport report) {
+        reports.merge(
+                new Partition(report.getDatasetId(), report.getPartition()),
+                report,
+                (one, other) -> one.getPosition() >= other.getPosition() ? one : other);
+    }
+
+    public long of(Dataset dataset) {
+        return atMost(dataset, dataset.getTrimList());
+    }
+
+    /** Counts each record below the cut that no replica has applied yet as one more key. */
+    public long atMost(Dataset dataset, List<Long> cut) {
+        long keys = 0;
+        for (int partition = 0; partition < cut.size(); partition++) {
+            ReplicaReport report =
+                    reports.getOrDefault(new Partition(dataset.getId(), partition), ReplicaReport.getDefaultInstance());
+            long applied = Math.max(report.getPosition(), dataset.getTrim(partition));
+            keys += report.getStreamedKeys() + Math.max(0, cut.get(partition) - applied);
+        }
+        return keys;
+    }
+}

@@ -1,0 +1,239 @@
+package dev.tarn.controller;
+
+import static dev.tarn.controller.FakeCluster.command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.log.Topic;
+import dev.tarn.proto.AbortCause;
+import dev.tarn.proto.AbortPush;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.TryPush;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Kept versions, rollbacks and canaries, through real controllers. Push ids count from 101, to tell them from numbers. */
+class ReleasesTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private long lastCommand;
+
+    private void create(DatasetSpec.Builder spec) {
+        run(command().setCreateDataset(CreateDataset.newBuilder().setSpec(spec.setPartitions(1))));
+    }
+
+    private void run(Command.Builder command) {
+        cluster.run(command.setId(++lastCommand));
+    }
+
+    private void begin(long id) {
+        cluster.join(cluster.admin.append(Topic.stream(FakeCluster.DATASET_ID), 0, new byte[1]));
+        run(command().setBeginPush(BeginPush.newBuilder().setPushId(id).setNow(Nothing.getDefaultInstance())));
+    }
+
+    private void load(long id, boolean hold) {
+        begin(id);
+        SealPush.Builder seal = SealPush.newBuilder().setPushId(id).setHold(hold);
+        seal.getManifestBuilder().addPartitions(PartitionManifest.newBuilder().setKeys(1));
+        run(command().setSealPush(seal));
+    }
+
+    private void push(long... ids) {
+        for (long id : ids) {
+            load(id, false);
+            until(() -> current().getPushId() == id);
+        }
+    }
+
+    private void canary(long id, String region) {
+        load(id, true);
+        run(command().setTryPush(TryPush.newBuilder().setPushId(id).setRegion(region)));
+        until(() -> cluster.dataset().getCanary().getPushId() == id);
+    }
+
+    private Command.Builder rollBack() {
+        return command().setRollBackFrom(current().getNumber());
+    }
+
+    private void until(BooleanSupplier condition) {
+        cluster.loop.runUntil(10_000, condition);
+    }
+
+    private Version current() {
+        return States.currentVersion(cluster.dataset());
+    }
+
+    private Push pushed(long id) {
+        return States.push(cluster.dataset(), id).orElseThrow();
+    }
+
+    private List<String> kept() {
+        return cluster.dataset().getVersionsList().stream()
+                .map(ReleasesTest::name)
+                .toList();
+    }
+
+    private String servedIn(String region) {
+        return name(States.currentVersion(States.asServedIn(cluster.dataset(), region)));
+    }
+
+    private static String name(Version version) {
+        return version.getNumber() + "=" + version.getPushId();
+    }
+
+    @Test
+    void rollbacksWalkBackThroughTheKeptVersions() {
+        create(DatasetSpec.newBuilder().setKeep(4));
+        push(101, 102, 103, 104, 105);
+        assertThat(kept()).containsExactly("2=102", "3=103", "4=104", "5=105");
+        assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(102).getCutList());
+        run(rollBack());
+        run(rollBack());
+        assertThat(kept()).containsExactly("2=102", "5=105", "6=104", "7=103");
+        run(rollBack());
+        assertThat(current().getCutList()).isEqualTo(pushed(102).getCutList());
+        assertThat(current().getMinPositionList()).isEqualTo(pushed(105).getCutList());
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier base is kept");
+    }
+
+    @Test
+    void rollsBackToAnyKeptVersion() {
+        create(DatasetSpec.newBuilder().setKeep(3));
+        run(command().setOpenStream(Nothing.getDefaultInstance()));
+        push(101, 102, 103, 104);
+        assertThatThrownBy(() -> run(rollBack().setRollBackTo(1))).hasMessageContaining("[2, 3, 4], not 1");
+        assertThatThrownBy(() -> run(rollBack().setRollBackTo(4))).hasMessageContaining("already reads as");
+        run(rollBack().setRollBackTo(2));
+        assertThat(name(current())).isEqualTo("5=102");
+
+        run(command()
+                .setBeginPush(BeginPush.newBuilder()
+                        .setPushId(105)
+                        .setTaken(true)
+                        .setTimeMs(pushed(102).getAsOfMs())
+                        .addAllCut(pushed(102).getCutList())));
+        run(rollBack().setRollBackTo(4));
+        assertThat(name(current())).isEqualTo("6=104");
+        assertThat(pushed(105).getFailure().getMessage()).contains("overtook");
+    }
+
+    @Test
+    void aRollbackThatChangesNothingFails() {
+        create(DatasetSpec.newBuilder());
+        push(101, 102);
+        Command.Builder stale = rollBack();
+        run(rollBack());
+        assertThatThrownBy(() -> run(stale)).hasMessageContaining("already a rollback");
+        push(103);
+        assertThatThrownBy(() -> run(stale)).hasMessageContaining("at version 4, not 2");
+        assertThatThrownBy(() -> cluster.run(stale.clearId())).hasMessageContaining("at version 4, not 2");
+        assertThat(name(current())).isEqualTo("4=103");
+    }
+
+    @Test
+    void aFirstPushIsRolledBackOnlyToAStream() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier push");
+        run(rollBack().setRollBackTo(0));
+        run(command().setOpenStream(Nothing.getDefaultInstance()));
+        push(102);
+        run(rollBack());
+        assertThat(name(current())).isEqualTo("4=0");
+        assertThat(current().getCutList()).containsExactly(0L);
+        assertThat(cluster.dataset().getTrimList()).containsExactly(0L);
+    }
+
+    @Test
+    void aCanaryKeepsItsNumberWhenItIsActivated() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        canary(102, "west");
+        cluster.loop.runFor(120_000);
+        assertThat(List.of(servedIn("east"), servedIn("west"))).containsExactly("1=101", "2=102");
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("tarn abort");
+        run(command().setReleasePush(102));
+        until(() -> !cluster.dataset().hasCanary());
+        assertThat(kept()).containsExactly("1=101", "2=102");
+    }
+
+    @Test
+    void anAbortedCanaryIsARollbackThatCostsNoKeptVersion() {
+        create(DatasetSpec.newBuilder());
+        push(101, 102);
+        canary(103, "west");
+        List<Long> canaryCut = pushed(103).getCutList();
+        run(command().setAbortPush(AbortPush.newBuilder().setPushId(103)));
+        assertThat(kept()).containsExactly("1=101", "4=102");
+        assertThat(servedIn("west")).isEqualTo("4=102");
+        assertThat(current().getMinPositionList()).isEqualTo(canaryCut);
+        run(rollBack());
+        assertThat(name(current())).isEqualTo("5=101");
+    }
+
+    @Test
+    void aForgottenCanaryBlocksNoPush() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        canary(102, "west");
+        canary(103, "east");
+        assertThat(List.of(servedIn("east"), servedIn("west"))).containsExactly("4=103", "3=101");
+        push(104);
+        assertThat(kept()).containsExactly("5=101", "6=104");
+        assertThat(pushed(103).getFailure().getMessage()).contains("ended its trial");
+    }
+
+    @Test
+    void retiresTheVersionBeforeAfterItsTime() {
+        create(DatasetSpec.newBuilder().setRetireMs(30_000));
+        push(101, 102);
+        cluster.loop.runFor(29_000);
+        assertThat(kept()).containsExactly("1=101", "2=102");
+        cluster.loop.runFor(15_000);
+        assertThat(kept()).containsExactly("2=102");
+        assertThat(cluster.dataset().getTrimList()).isEqualTo(pushed(102).getCutList());
+        assertThat(cluster.join(cluster.admin.topics())).noneMatch(topic -> topic.pushId() == 101);
+    }
+
+    @Test
+    void aDeposedControllerCannotAbortAPush() {
+        create(DatasetSpec.newBuilder());
+        begin(101);
+        String active = cluster.state().getRegionsOrThrow("west").getController();
+        // All that it appends from now on reaches the log after its successor's claim.
+        cluster.connections.get(active).setDelayMs(() -> 10_000);
+        FakeCluster.FakeServer server = cluster.servers.get("west-s1");
+        server.failure = AbortCause.newBuilder()
+                .setDatasetId(FakeCluster.DATASET_ID)
+                .setPushId(101)
+                .build();
+        cluster.loop.runFor(1_000);
+        server.failure = null;
+        cluster.loop.runFor(30_000);
+        assertThat(cluster.state().getRegionsOrThrow("west").getController()).isNotEqualTo(active);
+        assertThat(pushed(101).getStage()).isEqualTo(Push.Stage.WRITING);
+    }
+
+    @Test
+    void boundsWhatPushesAddToTheState() {
+        create(DatasetSpec.newBuilder());
+        for (int id = 101; id <= 116; id++) {
+            begin(id);
+        }
+        assertThatThrownBy(() -> begin(117)).hasMessageContaining("16 pushes");
+        AbortPush.Builder abort = AbortPush.newBuilder().setPushId(101);
+        abort.getFailureBuilder().setMessage("x".repeat(10_000));
+        run(command().setAbortPush(abort));
+        assertThat(pushed(101).getFailure().getMessage()).hasSize(4_096);
+        begin(117);
+    }
+}

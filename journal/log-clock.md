@@ -1,0 +1,46 @@
+# One clock for the log
+
+## The problem
+
+Cuts by time and expiry both trust a record's append time, which was its leader's wall clock. With one region's clock 4 s
+slow, a push dropped 37 of 120 writes that were saved after its as-of time. A clock an hour ahead for 30 s left records that
+Kafka's search by time found first, so a later push replayed old writes over its base. The same step left a log node fenced.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A wider margin than 1 s | Replays more, and no margin covers hours |
+| Refuse whenever any clock differs | One bad region would stop every nightly push, and values would still expire early |
+| Wall time at the start plus the monotonic clock | A trial survived steps of −40 s and +1 h. A node that started 40 s behind still dropped 40 of 120 |
+| Controllers compare their clocks through the control log | Records nothing while controllers are down, and doesn't mend expiry |
+| **Log nodes agree on a time, and hand it to Kafka** | Chosen. A wrong region is outvoted, and the rest of the system sees nothing of it |
+
+A reading of another node's clock is an interval, bounded by the round trip. A node moves only when it is outside the
+majority's interval, so machines that agree keep exactly their own time.
+
+The time never steps back, because Kafka's timers would stand still for as long. So a start without a majority takes the
+earliest clock that isn't behind the log: that error can be mended by a step forward. Waiting for the third region instead
+would break the promise that a crash of everything, with one region lost, heals unaided.
+
+Doubt is a span of time, kept by every log node, and not a flag. A push asks about the past, when the log may have been
+wrong though it is right now. A span is forgotten if the time was never corrected, since the clock ran unbroken through it.
+
+## Cuts
+
+`now` used to ask each leader for its end, and a deposed leader can answer too low, which replays writes. It now appends a
+heartbeat to each partition. A partition that saves nothing for 8 s falls back on the question, so that one stalled partition
+doesn't stop pushes. `tarn cut` is the same append, made by the client. Its text holds the offsets themselves: an id in the
+control state would be shorter, but would need a controller, and a rule for forgetting it.
+
+One flipped bit in a time index dropped 235 of 400 writes. A binary search over the records needs no index, but takes some 30
+round trips. So the index gives a guess, two records confirm it, and only a wrong guess costs the search.
+
+## What I got wrong
+
+I took the brokers for the only victims. In `tarn chaos clock-steps`, a region whose clock had stepped back 10 minutes looked
+healthy until another region was lost. Its servers' heartbeats then expired, and a push took 23 s. Kafka's clients time the
+refresh of their metadata by the wall clock, so they would not look for a new leader for 10 minutes. They take no clock from
+outside, and replacing a consumer, a producer and an admin client at each step would have been three mechanisms. Tarn's
+processes replace Kafka's `SystemTime` class instead. An application that embeds the Java client keeps Kafka's own, so such a
+step can make its writes time out, though never wrong.

@@ -1,0 +1,53 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.TryPush;
+import dev.tarn.proto.Version;
+
+/**
+ * The fold's rules for a push that one region serves on trial.
+ *
+ * <p>A canary has the next version number, and every region holds it, so a session that has seen it reads it anywhere.
+ * Its push stays sealed and held. Activating it keeps the number. Any other end is a rollback under a higher number, so
+ * that no session has to go back.
+ */
+final class CanaryRules {
+    private CanaryRules() {}
+
+    /** The trial begins with the push's activation record, once it is ready. */
+    static void request(ClusterState.Builder state, Dataset.Builder dataset, TryPush trial) {
+        States.requireUpgraded(state, "A canary");
+        Push push = PushRules.notAborted(dataset, trial.getPushId());
+        if (push.getCanaryRegion().equals(trial.getRegion())) {
+            return;
+        }
+        if (!state.containsRegions(trial.getRegion())) {
+            throw Rejections.invalid("The cluster has no region named " + trial.getRegion() + " that serves reads");
+        }
+        if (!push.getCanaryRegion().isEmpty()) {
+            throw Rejections.conflict("Region " + push.getCanaryRegion() + " is trying the push already");
+        }
+        if (push.getStage() != Push.Stage.SEALED || !push.getHeld()) {
+            throw Rejections.conflict("Only a push that is held can be tried in one region");
+        }
+        PushRules.replace(dataset, push.toBuilder().setHeld(false).setCanaryRegion(trial.getRegion()));
+    }
+
+    static void begin(Dataset.Builder dataset, Push push, Version version) {
+        dataset.setCanary(version.toBuilder().setCanaryRegion(push.getCanaryRegion()));
+        PushRules.replace(dataset, push.toBuilder().setHeld(true).setVersion(version.getNumber()));
+    }
+
+    static boolean onTrial(Dataset.Builder dataset, long pushId) {
+        return dataset.hasCanary() && dataset.getCanary().getPushId() == pushId;
+    }
+
+    /** The caller aborts its push. */
+    static void reject(Dataset.Builder dataset, long offset) {
+        Version canary = dataset.getCanary();
+        dataset.clearCanary();
+        VersionRules.restore(dataset, offset, States.currentVersion(dataset), canary);
+    }
+}

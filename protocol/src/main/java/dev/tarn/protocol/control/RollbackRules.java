@@ -1,0 +1,104 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.TarnException;
+import java.util.Optional;
+
+/** The fold's rules for serving a kept version's base and cut again, under a new number. */
+final class RollbackRules {
+    private RollbackRules() {}
+
+    static void rollBack(ClusterState.Builder state, Dataset.Builder dataset, long offset, Command command) {
+        boolean upgraded = States.upgraded(state);
+        long from = command.getRollBackFrom();
+        Version current = States.currentVersion(dataset);
+        // A resend that has an id never gets this far.
+        boolean mayBeResent = !upgraded || (command.getId() == 0 && current.getNumber() == from + 1);
+        if (mayBeResent
+                && States.version(dataset, from + 1)
+                        .filter(Version::getRollback)
+                        .isPresent()) {
+            return;
+        }
+        if (dataset.hasCanary()) {
+            throw Rejections.conflict("Region " + dataset.getCanary().getCanaryRegion() + " is trying version "
+                    + dataset.getCanary().getNumber() + " of " + name(dataset) + ". End that first, with `tarn abort`");
+        }
+
+        // First, since checkpoints keep changing the number, and trying again would not help.
+        Version target =
+                upgraded && command.hasRollBackTo() ? kept(dataset, command.getRollBackTo()) : previous(dataset);
+        if (current.getNumber() != from) {
+            throw Rejections.conflict(
+                    "Dataset " + name(dataset) + " is at version " + current.getNumber() + ", not " + from);
+        }
+        PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
+        Version added = VersionRules.restore(dataset, offset, target, current);
+        if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
+            VersionRules.abortOvertaken(dataset, added);
+        }
+        VersionRules.dropUnneeded(dataset);
+    }
+
+    private static Version kept(Dataset.Builder dataset, long number) {
+        Version target = States.version(dataset, number)
+                .orElseThrow(() -> Rejections.notFound("Dataset " + name(dataset) + " keeps the versions "
+                        + dataset.getVersionsList().stream()
+                                .map(Version::getNumber)
+                                .toList() + ", not " + number));
+        Version current = States.currentVersion(dataset);
+        if (pushBeneath(dataset, target) == pushBeneath(dataset, current)
+                || (push(dataset, current).hasCheckpointOf()
+                        && push(dataset, current).getCheckpointOf() == number)) {
+            throw Rejections.conflict("Dataset " + name(dataset) + " already reads as version " + number);
+        }
+        return target;
+    }
+
+    /** What was served before the current base first was. So a second rollback never restores what the first rejected. */
+    private static Version previous(Dataset.Builder dataset) {
+        Version current = States.currentVersion(dataset);
+        if (current.hasPreviousPush()) {
+            return dataset.getVersionsList().stream()
+                    .filter(version -> version.getPushId() == current.getPreviousPush())
+                    .reduce((earlier, later) -> later)
+                    .orElseThrow(() -> noEarlierBase(dataset, current));
+        }
+        // Of format 1, or a first push.
+        Optional<Version> before =
+                current.getRollback() || push(dataset, current).hasCheckpointOf()
+                        ? Optional.empty()
+                        : States.version(dataset, current.getNumber() - 1);
+        return before.filter(version -> version.getPushId() != 0).orElseThrow(() -> noEarlierBase(dataset, current));
+    }
+
+    private static TarnException noEarlierBase(Dataset.Builder dataset, Version current) {
+        String version = "Version " + current.getNumber() + " of " + name(dataset);
+        if (push(dataset, current).hasCheckpointOf()) {
+            return Rejections.conflict(version
+                    + " is a checkpoint of its stream, and no earlier push is kept. Push again to change the data");
+        }
+        return Rejections.conflict(
+                current.getRollback()
+                        ? version + " is already a rollback, and no earlier base is kept. Push again to change the data"
+                        : "Dataset " + name(dataset) + " has no earlier push to roll back to");
+    }
+
+    /** Versions with the same one read the same. */
+    private static long pushBeneath(Dataset.Builder dataset, Version version) {
+        Push push = push(dataset, version);
+        return push.hasOver() ? push.getOver() : push.getId();
+    }
+
+    private static Push push(Dataset.Builder dataset, Version version) {
+        return States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance());
+    }
+
+    private static String name(Dataset.Builder dataset) {
+        return dataset.getSpec().getName();
+    }
+}
