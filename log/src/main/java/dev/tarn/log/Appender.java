@@ -38,7 +38,6 @@ final class Appender implements AutoCloseable {
     private static final long LONGEST_RETRY_MS = 100;
     private static final int WAIT_PER_RETRY = 20;
     private static final long IDLE_MS = 200;
-    private static final String REPLACED = "its topic was deleted, and another has its name";
 
     private final Lane lane;
     private final Function<TopicIdentities, Producer<byte[], byte[]>> producers;
@@ -179,8 +178,9 @@ final class Appender implements AutoCloseable {
                 producer = producers.apply(identities);
                 retries = RetryCount.of(producer);
             }
-            if (identities.replaced(producer, append.record.topic(), append.identity)) {
-                return new TarnException(ErrorCode.CORRUPT, "The log did not take the write: " + REPLACED);
+            Exception obstacle = identities.obstacle(producer, append.record.topic(), append.identity);
+            if (obstacle != null) {
+                return obstacle;
             }
             append.producer = producer;
             append.refusal = null;
@@ -270,7 +270,7 @@ final class Appender implements AutoCloseable {
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
             } else if (identities.replaced(Objects.requireNonNull(producer), record.topic(), identity)) {
-                result.completeExceptionally(unknown(new KafkaException(REPLACED)));
+                result.completeExceptionally(unknown(new KafkaException(TopicIdentities.REPLACED)));
             } else if (saved.hasOffset()) {
                 result.complete(saved);
             } else {
