@@ -18,9 +18,25 @@ be retried for 15 s more.
 | **A window on the log's clock in each write** | The verdict follows from the record and its append time, so replicas keep no state and always agree. The writer gets the same time with its acknowledgement, so it never takes a dropped write for saved |
 
 The window's end goes into the commit's note before the write, and the next writer's window starts 1 s after it. Both
-are compared only with the brokers' clocks, so the writers' clocks affect progress alone. The brokers' must agree
-within 1 s, as for `--as-of`. `TopicFeedTest` lands the writes of dead processes at any later time; with the windows
+are on the log's clock, which the writer asks for. `TopicFeedTest` lands the writes of dead processes at any later time; with the windows
 ignored, keys go backward.
+
+## Counting each message once
+
+An addition can't be repeated as a put can. Each gets an id from its topic, group, partition and offset, and replicas
+ignore a repeat for 10 minutes. For a run that comes back later:
+
+| Option | Why not, or why |
+|---|---|
+| Sum a batch's additions, and write one for each key | A push's as-of time can fall between their event times |
+| Keep the stream's offsets in the commit, to read back from | A commit's note has 4 KB, and a dataset thousands of partitions |
+| Always read back, and use no id window | Every ingest would need the read right, and a checkpoint soon after a crash would stop it |
+| **Send again within the id window; after it, find the batch's time in the log and read that** | The usual restart needs only the write right |
+
+The log can take a later write of a request and time out an earlier one. So a delete and the writes after it, or two sets
+that can't be combined, go in successive requests. Appends, ordered writes and writes with the user's own id don't, since a
+hot key would then take a round trip for each message; after such a timeout they can be applied out of order.
+`TopicFeedTest` crashes the feed at random for up to 20 minutes, and counts twice without the ids or without the look back.
 
 ## Making pushes yield
 

@@ -1,9 +1,13 @@
 package dev.tarn.cli;
 
+import com.google.common.primitives.Booleans;
 import dev.tarn.input.write.WriteRules;
 import dev.tarn.input.write.WriteRules.Mode;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which writes a row stands for. */
@@ -16,10 +20,61 @@ final class WriteFlags {
             description = "A row is the key's whole value, and the columns that it lacks take their defaults, or null.")
     boolean replace;
 
+    @Option(names = "--delete", description = "A row deletes its key.")
+    boolean delete;
+
+    @Option(names = "--delete-if", paramLabel = "COL", description = "A row with true in this column deletes its key.")
+    @Nullable
+    String deleteIf;
+
+    @Option(
+            names = "--add",
+            split = ",",
+            paramLabel = "COL",
+            description = "These columns hold amounts to add. The row's other columns are merged.")
+    List<String> add = List.of();
+
+    @Option(
+            names = "--append",
+            split = ",",
+            paramLabel = "COL",
+            description =
+                    "These columns hold an item, or a list of items, to append. The row's other columns are merged.")
+    List<String> append = List.of();
+
+    @Option(names = "--keep-last", paramLabel = "N", description = "How many items each list of --append keeps.")
+    int keepLast;
+
+    @Option(
+            names = "--at",
+            paramLabel = "COL",
+            description = "The event time of --add and --append, so that an event that a push has counted is left out.")
+    @Nullable
+    String at;
+
+    @Option(
+            names = "--id",
+            paramLabel = "COL",
+            description = "The row's id. A repeat of a key and id within 10 minutes changes nothing.")
+    @Nullable
+    String id;
+
     WriteRules rules() {
-        if (merge && replace) {
-            throw new TarnException(ErrorCode.INVALID, "Give either --merge or --replace");
+        boolean merges = !add.isEmpty() || !append.isEmpty();
+        require(
+                Booleans.countTrue(merge || merges, replace, delete) <= 1,
+                "Give only one of --replace, --delete, and --merge with its --add and --append");
+        require(
+                append.isEmpty() ? keepLast == 0 : keepLast >= 1 && keepLast <= Limits.KEEP_LAST,
+                "--append goes with --keep-last, from 1 to " + Limits.KEEP_LAST);
+        require(at == null || merges, "--at goes with --add or --append");
+        Mode mode = merge || merges ? Mode.MERGE : replace ? Mode.REPLACE : delete ? Mode.DELETE : Mode.WHOLE;
+        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf);
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new TarnException(ErrorCode.INVALID, rule);
         }
-        return new WriteRules(merge ? Mode.MERGE : replace ? Mode.REPLACE : Mode.WHOLE);
     }
 }

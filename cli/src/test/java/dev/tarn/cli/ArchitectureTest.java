@@ -54,7 +54,7 @@ class ArchitectureTest {
             server     | protocol net log records store
             client     | protocol net log records
             push       | protocol log records client
-            input      | protocol records client push
+            input      | protocol records log client push
             status     | protocol security client
             gateway    | protocol security net records client status
             local      | protocol security client

@@ -20,6 +20,8 @@ final class JsonLines implements ChunkReader<ObjectNode> {
     private byte[] buffer = new byte[CHUNK_BYTES];
     private int filled;
     private long lines;
+    private boolean afterReturn;
+    private boolean hasRows;
 
     private record Line(long number, byte[] text) {}
 
@@ -59,10 +61,14 @@ final class JsonLines implements ChunkReader<ObjectNode> {
         }
         int start = 0;
         for (int i = filled; i < filled + read; i++) {
-            if (buffer[i] == '\n') {
-                addLine(start, i, found);
+            byte next = buffer[i];
+            if (next == '\r' || next == '\n') {
+                if (next == '\r' || !afterReturn) {
+                    addLine(start, i, found);
+                }
                 start = i + 1;
             }
+            afterReturn = next == '\r';
         }
         filled += read - start;
         if (start > 0) {
@@ -74,7 +80,13 @@ final class JsonLines implements ChunkReader<ObjectNode> {
     private void addLine(int start, int end, List<Line> found) {
         lines++;
         for (int i = start; i < end; i++) {
+            if (buffer[i] == '[' && !hasRows) {
+                throw Place.line(name, lines)
+                        .refuse("each line must hold one JSON object, but this is an array. Write it with pandas's"
+                                + " lines=True, or convert it with jq -c '.[]'");
+            }
             if (!Character.isWhitespace(buffer[i])) {
+                hasRows = true;
                 found.add(new Line(lines, Arrays.copyOfRange(buffer, start, end)));
                 return;
             }

@@ -46,6 +46,7 @@ class TextInputTest {
                 "id, name, score\n1, Zoë, 1.5\n2, , 2\n",
                 "\"id\",\"name\",\"score\"\n\"1\",\"Zoë\",\"1.5\"\n\"2\",,\"2\"\n",
                 "{\"id\":1,\"name\":\"Zoë\",\"score\":1.5}\n{\"id\":2,\"score\":2}",
+                "{\"id\":1,\"name\":\"Zoë\",\"score\":1.5}\r{\"id\":2,\"score\":2}\r",
                 "\uFEFF\r\n{\"id\":1,\"name\":\"Zoë\",\"score\":1.5}\r\n \r\n{\"id\":2,\"name\":null,\"score\":2}\r\n"
             })
     void readsTextAsPeopleSaveIt(String text) throws IOException {
@@ -148,7 +149,8 @@ class TextInputTest {
         refuses(typed, "id,name,score\n,a,1\n", "line 2", "null");
         refuses(typed, "{\"id\":1,\"colour\":2}", "line 1", "colour");
         refuses(fresh, lines(60_000) + "{\"id\":1,\n", "line 60001", "Not valid JSON");
-        refuses(fresh, "[{\"id\":1}]", "line 1", "one JSON object");
+        refuses(fresh, "[{\"id\":1}]", "line 1", "one JSON object", "lines=True");
+        refuses(fresh, "{\"id\":1}\r\n\r\n{\"id\"\r\n", "line 3", "Not valid JSON");
         refuses(fresh, lines(2) + "{\"id\":3,\"n\":\"x\"}", "'n'", "integer at", "line 1", "text at", "line 3");
         assertThatThrownBy(() -> load(typed, CSV.getBytes(ISO_8859_1))).hasMessageContaining("UTF-8");
     }

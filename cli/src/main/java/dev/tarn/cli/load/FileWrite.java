@@ -16,6 +16,7 @@ import dev.tarn.records.Row;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** Streams an input's rows. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
 public final class FileWrite {
@@ -25,7 +26,7 @@ public final class FileWrite {
 
     private FileWrite(Input input, Dataset dataset, WriteRules rules) {
         this.input = input;
-        schemas = new SchemaPlan(dataset, input.schemas());
+        schemas = new SchemaPlan(dataset, rules.hasOnlyFields() ? input.schemas() : Map.of());
         writes = new RowWrites(schemas.dataset(), rules);
     }
 

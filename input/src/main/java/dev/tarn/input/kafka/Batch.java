@@ -72,7 +72,7 @@ final class Batch {
             Round current = new Round();
             for (Entry entry : writes.entries) {
                 Change change = entry.change;
-                if (!current.admits(change.kind())) {
+                if (!current.admits(change)) {
                     round++;
                     current = new Round();
                 }
@@ -91,12 +91,15 @@ final class Batch {
     private final class Round {
         private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
 
-        boolean admits(Kind kind) {
+        boolean admits(Change change) {
+            Kind kind = change.kind();
             if (kind == Kind.MERGE) {
                 return !kinds.contains(Kind.WHOLE);
             }
             boolean wipesMerges = kind == Kind.WHOLE && kinds.contains(Kind.MERGE);
-            return !wipesMerges && (ordered || !(kinds.contains(Kind.WHOLE) || kinds.contains(Kind.SET)));
+            // These can't be combined, and a round for each would slow a hot key to a crawl.
+            boolean uncombined = ordered || change.id() != null;
+            return !wipesMerges && (uncombined || !(kinds.contains(Kind.WHOLE) || kinds.contains(Kind.SET)));
         }
 
         void add(Kind kind) {

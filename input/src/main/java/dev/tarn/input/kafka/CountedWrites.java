@@ -15,8 +15,9 @@ import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,7 @@ final class CountedWrites {
     /** Throws NOT_FOUND if that stretch has been trimmed away. */
     static Predicate<Change> find(TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs) {
         int partitions = dataset.getSpec().getPartitions();
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         CountedWrites search = new CountedWrites(client, Topic.stream(dataset), untilMs);
         changes.forEach(change -> search.missing.add(Label.of(change)));
         List<Long> ends = await(Cut.take(client, dataset.getSpec().getName())).offsets();
@@ -57,7 +59,7 @@ final class CountedWrites {
             List<Long> firsts = await(log.offsetsAt(search.topic, partitions, fromMs - CLOCK_SLACK_MS));
             List<Long> starts = await(log.startOffsets(search.topic, partitions));
             changes.stream()
-                    .map(change -> KeyHash.partition(KeyHash.of(change.key()), partitions))
+                    .map(change -> placement.partition(change.key()))
                     .distinct()
                     .parallel()
                     .forEach(partition -> {
@@ -88,10 +90,7 @@ final class CountedWrites {
     private void take(LogRecord record) {
         try {
             StreamRecord write = StreamRecord.parseFrom(record.value());
-            long timeMs = record.appendTimeMs();
-            if (!write.hasWindow()
-                    || (timeMs >= write.getWindow().getFromMs()
-                            && timeMs < write.getWindow().getUntilMs())) {
+            if (AppendWindows.admit(write, record.appendTimeMs())) {
                 missing.remove(new Label(write.getKey(), write.getId()));
             }
         } catch (InvalidProtocolBufferException ignored) {

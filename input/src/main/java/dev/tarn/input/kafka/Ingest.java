@@ -67,7 +67,8 @@ public final class Ingest {
     public Ingest(TarnClient client, String name, Options options) {
         Schema avro = options.avroSchema;
         SchemaPlan schemas = new SchemaPlan(
-                await(client.admin().describe(name)), avro == null ? Map.of() : Map.of(avro, "The Avro schema"));
+                await(client.admin().describe(name)),
+                avro == null || !options.rules.hasOnlyFields() ? Map.of() : Map.of(avro, "The Avro schema"));
         this.options = options;
         dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.
@@ -83,7 +84,8 @@ public final class Ingest {
             long endsMs = sink.nowMs();
             Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
             refuseUnaskedReplay(consumer, ends.keySet());
-            TopicFeed feed = new TopicFeed(consumer, options.topic, topic.feedName(), false, sink);
+            boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
+            TopicFeed feed = new TopicFeed(consumer, options.topic, topic.feedName(), ordered, sink);
             while (!stop.getAsBoolean()) {
                 try {
                     long nowMs = sink.nowMs();

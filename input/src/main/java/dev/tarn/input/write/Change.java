@@ -34,16 +34,24 @@ public record Change(
         return new Change(Kind.WHOLE, key, Write.delete(key), null, key.length, null);
     }
 
+    static Change delete(byte[] key, long order) {
+        return new Change(Kind.WHOLE, key, Write.delete(key, order), null, key.length, null);
+    }
+
+    static Change merge(byte[] key, Write write, FieldUpdates fields) {
+        return new Change(Kind.MERGE, key, write, null, (long) key.length + fields.getSerializedSize(), null);
+    }
+
     public static Change set(byte[] key, FieldUpdates fields) {
         return new Change(
                 Kind.SET, key, Write.set(key, fields), fields, (long) key.length + fields.getSerializedSize(), null);
     }
 
-    public Change withId(@Nullable String other) {
+    public Change withId(String other) {
         return new Change(kind, key, write, fields, bytes, other);
     }
 
     public Write toWrite() {
-        return write;
+        return id == null ? write : write.withId(id);
     }
 }

@@ -1,29 +1,61 @@
 package dev.tarn.input.write;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableList;
+import com.google.common.base.Utf8;
+import com.google.common.collect.MapMaker;
+import dev.tarn.client.Write;
 import dev.tarn.input.write.WriteRules.Mode;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.Row;
-import java.util.BitSet;
+import dev.tarn.records.Times;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericRecord;
 
-/** Turns rows into the writes that some rules ask for. Immutable. */
+/** Turns rows into the writes that some rules ask for. Thread-safe. */
 public final class RowWrites {
     private final DatasetCodec codec;
     private final WriteRules rules;
+    private final String orderBy;
+    /** The columns that are not set as they are: amounts, items, and those that only steer the write. */
+    private final Set<String> apart = new HashSet<>();
+
+    private final Map<Schema, Schema> withoutApart = new MapMaker().weakKeys().makeMap();
 
     public RowWrites(Dataset dataset, WriteRules rules) {
         this.codec = DatasetCodec.of(dataset);
         this.rules = rules;
-        if (codec.isBytes() && rules.mode() == Mode.MERGE) {
-            throw new TarnException(ErrorCode.INVALID, "A dataset of bytes has no columns to merge");
+        this.orderBy = dataset.getSpec().getOrderBy();
+        if (codec.isBytes() && (rules.mode() == Mode.MERGE || !rules.hasOnlyFields())) {
+            throw invalid("A dataset of bytes has no columns: it takes only whole rows of key and value");
+        }
+        Stream.concat(rules.add().stream(), rules.append().stream()).forEach(column -> {
+            if (!apart.add(field(column).name())) {
+                throw invalid("'" + column + "' is named twice by --add and --append");
+            }
+        });
+        for (String column : new String[] {rules.at(), rules.id(), rules.deleteIf()}) {
+            if (column != null && Names.find(codec.schemas().newestRow(), column) == null) {
+                apart.add(column);
+            }
         }
     }
 
@@ -32,13 +64,7 @@ public final class RowWrites {
     }
 
     public boolean hasKey(Row row) {
-        Schema known = codec.schemas().newestRow();
-        List<String> keys = codec.schemas().keyColumns();
-        return names(row).stream()
-                        .map(name -> Names.find(known, name))
-                        .filter(field -> field != null && keys.contains(field.name()))
-                        .count()
-                >= keys.size();
+        return cells(row).keySet().containsAll(codec.schemas().keyColumns());
     }
 
     public List<Change> of(Row row) {
@@ -48,49 +74,187 @@ public final class RowWrites {
     /** For a row that may lack its key columns. */
     public List<Change> of(byte[] key, Row row) {
         Limits.checkKey(key);
-        if (rules.mode() == Mode.MERGE) {
-            return List.of(Change.set(key, row.update(codec)));
+        if (codec.isBytes()) {
+            return List.of(put(key, row));
         }
-        if (rules.mode() == Mode.WHOLE && !codec.isBytes()) {
-            requireWhole(row);
+        Map<String, Object> cells = cells(row);
+        List<Change> changes = new ArrayList<>();
+        String deleteIf = rules.deleteIf();
+        if (rules.mode() == Mode.DELETE
+                || (deleteIf != null && Cells.isTrue(deleteIf, cells.get(spelling(deleteIf))))) {
+            changes.add(orderBy.isEmpty() ? Change.delete(key) : Change.delete(key, order(cells)));
+        } else if (rules.mode() == Mode.MERGE) {
+            merge(key, row, cells, changes);
+        } else {
+            changes.add(whole(key, row, cells));
         }
+        return rules.id() == null ? changes : withIds(changes, Cells.id(rules.id(), required(rules.id(), cells)));
+    }
+
+    /** A delete that has only its message's time to be ordered by. */
+    public Change tombstone(byte[] key, Instant time) {
+        if (orderBy.isEmpty()) {
+            return Change.delete(key);
+        }
+        try {
+            return Change.delete(key, codec.orderColumn().of(time));
+        } catch (TarnException e) {
+            throw new OptionNeeded("a tombstone is ordered by its message's time, but '" + orderBy + "' is not a"
+                    + " timestamp. Send deletes as rows with that column and a flag, and add --delete-if");
+        }
+    }
+
+    private Change whole(byte[] key, Row row, Map<String, Object> cells) {
+        Row fields = withoutApart(row);
+        List<String> lacking = rules.mode() == Mode.REPLACE
+                ? List.of()
+                : codec.schemas().newestValue().getFields().stream()
+                        .map(Schema.Field::name)
+                        .filter(name -> !cells.containsKey(name))
+                        .toList();
+        if (!lacking.isEmpty()) {
+            if (hasFields(cells)) {
+                // A misspelt or ill-typed column is the better thing to report.
+                var _ = fields.update(codec);
+            }
+            throw new OptionNeeded("the row lacks " + Ascii.truncate(lacking.toString(), 200, "...]") + ". Add --merge"
+                    + " to keep the values of such columns, or --replace to give them their defaults, or null");
+        }
+        requireOrder(cells);
+        return put(key, fields);
+    }
+
+    private Change put(byte[] key, Row row) {
         byte[] value = row.value(codec);
         Limits.checkValue(value);
-        return List.of(Change.put(key, value));
+        return Change.put(key, value);
     }
 
-    private void requireWhole(Row row) {
-        Schema value = codec.schemas().newestValue();
-        BitSet given = new BitSet();
-        for (String name : names(row)) {
-            Schema.Field field = Names.find(value, name);
-            if (field != null) {
-                given.set(field.pos());
+    private void merge(byte[] key, Row row, Map<String, Object> cells, List<Change> changes) {
+        if (hasFields(cells) || (rules.add().isEmpty() && rules.append().isEmpty())) {
+            requireOrder(cells);
+            changes.add(Change.set(key, withoutApart(row).update(codec)));
+        }
+        Map<String, Object> amounts = present(rules.add(), cells);
+        if (!amounts.isEmpty()) {
+            FieldUpdates fields = codec.updates().amounts(amounts);
+            changes.add(Change.merge(key, at(Write.add(key, fields), cells), fields));
+        }
+        Map<String, Object> items = present(rules.append(), cells);
+        if (!items.isEmpty()) {
+            items.replaceAll((name, cell) -> Cells.items(cell, field(name).schema()));
+            FieldUpdates fields = codec.updates().items(items);
+            changes.add(Change.merge(key, at(Write.append(key, fields, rules.keepLast()), cells), fields));
+        }
+    }
+
+    private Write at(Write merge, Map<String, Object> cells) {
+        return rules.at() == null ? merge : merge.at(Times.toInstant(required(rules.at(), cells)));
+    }
+
+    /** Each write of a row needs an id of its own. */
+    private static List<Change> withIds(List<Change> changes, String id) {
+        if (id.isEmpty()) {
+            throw invalid("the id is empty");
+        }
+        for (int i = 0; i < changes.size(); i++) {
+            String own = i == 0 ? id : id + "/" + i;
+            Limits.check("An id's size in bytes", Utf8.encodedLength(own), Limits.WRITE_ID_BYTES);
+            changes.set(i, changes.get(i).withId(own));
+        }
+        return changes;
+    }
+
+    private void requireOrder(Map<String, Object> cells) {
+        if (!orderBy.isEmpty()) {
+            required(orderBy, cells);
+        }
+    }
+
+    private long order(Map<String, Object> cells) {
+        return codec.orderColumn().of(required(orderBy, cells));
+    }
+
+    private Object required(String column, Map<String, Object> cells) {
+        Object cell = cells.get(spelling(column));
+        if (cell == null || Cells.isNull(cell)) {
+            throw invalid("the row needs a value in '" + column + "'");
+        }
+        return cell;
+    }
+
+    private Map<String, Object> present(List<String> columns, Map<String, Object> cells) {
+        Map<String, Object> present = new LinkedHashMap<>();
+        for (String column : columns) {
+            Object cell = cells.get(spelling(column));
+            if (cell != null && !Cells.isNull(cell)) {
+                present.put(spelling(column), cell);
             }
         }
-        if (given.cardinality() == value.getFields().size()) {
-            return;
-        }
-        if (!given.isEmpty() || names(row).size() > codec.schemas().keyColumns().size()) {
-            // A misspelt or ill-typed column is the better thing to report.
-            var _ = row.update(codec);
-        }
-        List<String> lacking = value.getFields().stream()
-                .filter(field -> !given.get(field.pos()))
-                .map(Schema.Field::name)
-                .toList();
-        throw new OptionNeeded(
-                "the row lacks " + Ascii.truncate(lacking.toString(), 200, "...]") + ". Add --merge to keep the values"
-                        + " of such columns, or --replace to give them their defaults, or null");
+        return present;
     }
 
-    private static List<String> names(Row row) {
+    private boolean hasFields(Map<String, Object> cells) {
+        return cells.keySet().stream()
+                .anyMatch(name ->
+                        !apart.contains(name) && !codec.schemas().keyColumns().contains(name));
+    }
+
+    /** By their names in the dataset's spelling. */
+    private Map<String, Object> cells(Row row) {
+        Map<String, Object> cells = new HashMap<>();
+        row.columns().forEach((name, cell) -> cells.put(spelling(name), cell));
+        return cells;
+    }
+
+    private Row withoutApart(Row row) {
+        if (apart.isEmpty()) {
+            return row;
+        }
         return switch (row) {
-            case Row.Json json -> ImmutableList.copyOf(json.fields().fieldNames());
-            case Row.Avro avro ->
-                avro.fields().getSchema().getFields().stream()
-                        .map(Schema.Field::name)
-                        .toList();
+            case Row.Json json -> {
+                ObjectNode rest = JsonNodeFactory.instance.objectNode();
+                json.fields().forEachEntry((name, cell) -> {
+                    if (!apart.contains(spelling(name))) {
+                        rest.set(name, cell);
+                    }
+                });
+                yield new Row.Json(rest);
+            }
+            case Row.Avro avro -> {
+                Schema schema = withoutApart.computeIfAbsent(avro.fields().getSchema(), this::withoutApart);
+                GenericRecord rest = new GenericData.Record(schema);
+                schema.getFields()
+                        .forEach(field -> rest.put(field.pos(), avro.fields().get(field.name())));
+                yield new Row.Avro(rest);
+            }
         };
+    }
+
+    private Schema withoutApart(Schema row) {
+        List<Schema.Field> rest = row.getFields().stream()
+                .filter(field -> !apart.contains(spelling(field.name())))
+                .toList();
+        return AvroTypes.record(
+                row.getFullName(),
+                rest.stream().map(Schema.Field::name).toList(),
+                rest.stream().map(Schema.Field::schema).toList());
+    }
+
+    private String spelling(String column) {
+        Schema.Field field = Names.find(codec.schemas().newestRow(), column);
+        return field == null ? column : field.name();
+    }
+
+    private Schema.Field field(String column) {
+        Schema.Field field = Names.find(codec.schemas().newestValue(), column);
+        if (field == null) {
+            throw invalid("--add and --append take fields of the dataset's values, and '" + column + "' is none");
+        }
+        return field;
+    }
+
+    private static TarnException invalid(String cause) {
+        return new TarnException(ErrorCode.INVALID, cause);
     }
 }

@@ -1,10 +1,15 @@
 package dev.tarn.input.kafka;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.tarn.client.Write;
 import dev.tarn.input.write.Change;
+import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -59,13 +65,138 @@ class TopicFeedTest {
         assertThat(stepsBack).isPositive();
     }
 
+    @Test
+    void countsEachMessageOnceHoweverLongItWasDown() {
+        for (long seed = 0; seed < 500; seed++) {
+            assertThat(new Counters(seed, true, true).endsRight())
+                    .as("seed %d", seed)
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void messagesDoCountTwiceWithoutTheIdsOrTheLookBack(boolean keepsIds, boolean looksBack) {
+        assertThat(LongStream.range(0, 20)).anyMatch(seed -> !new Counters(seed, keepsIds, looksBack).endsRight());
+    }
+
+    @Test
+    void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
+        List<Long> ages = new ArrayList<>();
+        Progress progress = new Progress();
+        progress.resume(10, 1_000);
+        progress.countMessage();
+        progress.readTo(11, 5_000, ages::add);
+        progress.aimAt(20, 5_000);
+        assertThat(progress.savedTo(11)).isFalse();
+        progress.readTo(20, 6_000, ages::add);
+        assertThat(progress.savedTo(20)).isTrue();
+        progress.readTo(21, 7_000, ages::add);
+        assertThat(ages).containsExactly(5_000L, 2_000L);
+    }
+
+    @Test
+    void readsTheNotesOfTheFirstRelease() {
+        assertThat(Note.parse(PARTITIONS.getFirst(), "tarn-1 writing to 7 until 9000")
+                        .intent())
+                .isEqualTo(new Note.Intent(7, 9000, 9000));
+    }
+
+    /** A message deletes its key, or adds one to it and perhaps sets one of two fields. */
+    private static final class Counters extends World {
+        private record Landed(String id, long timeMs) {}
+
+        final boolean keepsIds;
+        boolean looksBack;
+        final int[] kinds;
+        final List<Landed> log = new ArrayList<>();
+        final Map<String, Long> lastSeenMs = new HashMap<>();
+        final Map<Byte, Map<String, Long>> rows = new HashMap<>();
+
+        Counters(long seed, boolean keepsIds, boolean looksBack) {
+            super(seed, true, true);
+            this.keepsIds = keepsIds;
+            this.looksBack = looksBack;
+            this.kinds = random.ints(MESSAGES, 0, 40).toArray();
+        }
+
+        boolean endsRight() {
+            Map<Byte, Map<String, Long>> expected = new HashMap<>();
+            for (int offset = 0; offset < MESSAGES; offset++) {
+                for (TopicPartition source : PARTITIONS) {
+                    changes(key(source, offset), offset).forEach(change -> apply(change, expected));
+                }
+            }
+            run();
+            return rows.equals(expected);
+        }
+
+        List<Change> changes(byte name, long offset) {
+            byte[] key = {name};
+            int kind = kinds[(int) offset];
+            Change add = new Change(Change.Kind.MERGE, key, Write.delete(key), null, 1, null);
+            FieldUpdates field = FieldUpdates.newBuilder()
+                    .setSchemaId(kind % 3)
+                    .putFields("f" + kind % 2, ByteString.copyFrom(Longs.toByteArray(offset)))
+                    .build();
+            return kind == 0
+                    ? List.of(Change.delete(key))
+                    : kind < 20 ? List.of(Change.set(key, field), add) : List.of(add);
+        }
+
+        static void apply(Change change, Map<Byte, Map<String, Long>> rows) {
+            Map<String, Long> row = rows.computeIfAbsent(change.key()[0], _ -> new HashMap<>());
+            switch (change.kind()) {
+                case WHOLE -> row.clear();
+                case MERGE -> row.merge("count", 1L, Long::sum);
+                case SET ->
+                    change.fields()
+                            .getFieldsMap()
+                            .forEach((name, value) -> row.put(name, Longs.fromByteArray(value.toByteArray())));
+            }
+        }
+
+        @Override
+        void apply(Change change) {
+            if (change.id() != null) {
+                log.add(new Landed(change.id(), nowMs));
+                Long before = lastSeenMs.put(change.id(), nowMs);
+                if (keepsIds && before != null && nowMs - before < Limits.ID_WINDOW_MS) {
+                    return;
+                }
+            }
+            apply(change, rows);
+        }
+
+        @Override
+        void stayDown() {
+            nowMs += random.nextInt(2 * (int) Limits.ID_WINDOW_MS);
+        }
+
+        @Override
+        public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+            return changes(message.key()[0], message.offset());
+        }
+
+        @Override
+        public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
+            Set<String> ids = log.stream()
+                    .filter(landed -> looksBack && landed.timeMs >= fromMs && landed.timeMs < untilMs)
+                    .map(Landed::id)
+                    .collect(toSet());
+            // A feed that never looked back would start its batch over at each of these many crashes, and never end.
+            looksBack = true;
+            return change -> ids.contains(change.id());
+        }
+    }
+
     private record Sent(Change change, long fromMs, long untilMs) {}
 
     private static final class Crash extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
-    private static final class World implements TopicFeed.Sink {
+    private static class World implements TopicFeed.Sink {
         final Random random;
         final boolean keepsNotes;
         final int[] keys;
@@ -98,9 +229,12 @@ class TopicFeedTest {
                     return;
                 } catch (Crash expected) {
                     // The next process starts with nothing but the commits.
+                    stayDown();
                 }
             }
         }
+
+        void stayDown() {}
 
         Map<Byte, Long> lastMessages() {
             Map<Byte, Long> last = new HashMap<>();
@@ -162,10 +296,14 @@ class TopicFeedTest {
             if (keepsWindows && (nowMs < sent.fromMs || nowMs >= sent.untilMs)) {
                 return false;
             }
-            long value = offsets.get(sent.change);
-            Long before = dataset.put(sent.change.key()[0], value);
-            stepsBack += before != null && before > value ? 1 : 0;
+            apply(sent.change);
             return true;
+        }
+
+        void apply(Change change) {
+            long value = offsets.get(change);
+            Long before = dataset.put(change.key()[0], value);
+            stepsBack += before != null && before > value ? 1 : 0;
         }
 
         /** Far from the log's clock, which must cost only time. */

@@ -1,0 +1,173 @@
+package dev.tarn.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Additions, appends, ids and ordered deletes from files and topics. */
+class MergingFeedsIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final String SCHEMA = """
+            {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"},
+              {"name": "views", "type": ["null", "long"]},
+              {"name": "recent", "type": ["null", {"type": "array", "items": "long"}]},
+              {"name": "seen", "type": ["null", {"type": "long", "logicalType": "timestamp-millis"}]}]}""";
+
+    private final TestCluster cluster = TestCluster.shared();
+    private final String brokers = cluster.config().nodes(Role.LOG).getFirst().address();
+    private final Map<String, Object> settings = Map.of("bootstrap.servers", brokers);
+    private final Admin kafka = Admin.create(settings);
+    private final Producer<String, String> producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    private String name;
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void close() {
+        producer.close();
+        kafka.close();
+    }
+
+    @Test
+    void writeAddsAndAppendsEachEventOnceOnTopOfThePush() throws Exception {
+        create("merge-file");
+        cluster.tarn("push", name, file("night.csv", "id,views,recent,seen\n1,100,[7],\n2,5,,\n"), "--as-of", "1h");
+        String now = Instant.now().toString();
+        String events = file("events.csv", """
+                event,time,id,views,recent,gone
+                a,NOW,1,1,8,
+                a,NOW,1,1,8,
+                b,2020-01-01T00:00:00Z,1,50,,
+                c,NOW,1,2,"[9,10]",
+                d,NOW,2,,,true
+                """.replace("NOW", now));
+        String write = "write %s %s --add views --append recent --keep-last 3 --id event --at time --delete-if gone"
+                .formatted(name, events);
+        assertThat(cluster.tarn(write.split(" ")).get("rows").asInt()).isEqualTo(5);
+        cluster.tarn(write.split(" "));
+        assertRows("{'id':1,'views':103,'recent':[8,9,10],'seen':null}");
+    }
+
+    @Test
+    void lateRowsAndDeletesAreIgnoredByTheirOrder() throws Exception {
+        create("merge-ordered", "--order-by", "seen");
+        send(1, "{'views':2,'seen':'2026-01-02T00:00:00Z'}");
+        send(1, "{'views':1,'seen':'2026-01-01T00:00:00Z'}");
+        send(2, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
+        send(3, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
+        // A tombstone has its message's time, which is later than all these.
+        send(4, null);
+        send(4, "{'views':1,'seen':'2026-01-02T00:00:00Z'}");
+        cluster.tarn(ingest("--merge", "--once"));
+        cluster.tarn(
+                "write",
+                name,
+                file("gone.csv", "id,seen\n1,2026-01-01T12:00:00Z\n2,2026-01-03T00:00:00Z\n"),
+                "--delete");
+        assertRows(
+                "{'id':1,'views':2,'recent':null,'seen':'2026-01-02T00:00:00Z'}",
+                "{'id':3,'views':1,'recent':null,'seen':'2026-01-02T00:00:00Z'}");
+    }
+
+    @Test
+    void aKilledIngestCountsEachMessageOnce() throws Exception {
+        create("merge-crash");
+        int messages = 60_000;
+        for (int n = 0; n < messages; n++) {
+            send(n % 2, "{'views':1}");
+        }
+        producer.flush();
+        Process first = cluster.command(ingest("--add", "views"))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
+            await().atMost(PATIENCE).pollInterval(Duration.ofMillis(2)).until(() -> {
+                GenericRecord row = client.records(name).get(0L).value();
+                return row != null;
+            });
+        } finally {
+            first.destroyForcibly().waitFor();
+        }
+        cluster.tarn(ingest("--add", "views", "--once"));
+        assertRows(
+                "{'id':0,'views':30000,'recent':null,'seen':null}", "{'id':1,'views':30000,'recent':null,'seen':null}");
+    }
+
+    @Test
+    void aBatchOlderThanTheIdsIsLookedUpInTheLog() throws Exception {
+        create("merge-look-back");
+        send(1, "{'views':1}");
+        send(2, "{'views':10}");
+        cluster.tarn(ingest("--add", "views", "--once"));
+        send(1, "{'views':100}");
+
+        // As a run leaves it that took all three messages long ago, and died after saving two.
+        long nowMs = System.currentTimeMillis();
+        String note = "tarn-2 caught up 0 writing to 3 from %d until %d".formatted(nowMs - Limits.ID_WINDOW_MS, nowMs);
+        kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0, note)))
+                .all()
+                .get();
+        assertThat(cluster.tarn(ingest("--add", "views", "--once"))
+                        .get("writes")
+                        .asInt())
+                .isEqualTo(1);
+        assertRows("{'id':1,'views':101,'recent':null,'seen':null}", "{'id':2,'views':10,'recent':null,'seen':null}");
+    }
+
+    private void assertRows(String... rows) {
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(Exports.rows(cluster, name)).containsExactly(rows));
+    }
+
+    private String[] ingest(String... options) throws IOException {
+        producer.flush();
+        String group = file("consumer.properties", "group.id=" + name);
+        String[] command = {"ingest", name, "--brokers", brokers, "--topic", name, "--consumer-config", group};
+        return ObjectArrays.concat(command, options, String.class);
+    }
+
+    private void send(long key, String value) {
+        producer.send(new ProducerRecord<>(name, String.valueOf(key), value == null ? null : value.replace('\'', '"')));
+    }
+
+    private String file(String file, String text) throws IOException {
+        return Files.writeString(dir.resolve(file), text, UTF_8).toString();
+    }
+
+    private void create(String dataset, String... options) throws Exception {
+        name = dataset;
+        String[] create = {"dataset", "create", name, "--key", "id", "--partitions", "2", "--schema", file("s", SCHEMA)
+        };
+        cluster.tarn(ObjectArrays.concat(create, options, String.class));
+        kafka.createTopics(List.of(new NewTopic(name, 1, (short) 3))).all().get();
+    }
+}
