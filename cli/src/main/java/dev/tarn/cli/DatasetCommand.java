@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import dev.tarn.records.DatasetCodec;
 import static dev.tarn.client.TarnClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -201,15 +202,20 @@ final class DatasetCommand {
 
         @Override
         void run(Admin admin) throws IOException {
-            Dataset dataset = await(schema == null ? admin.describe(name) : admin.addSchema(name, readSchema(schema)));
+            Dataset dataset = await(admin.describe(name));
+            if (schema != null) {
+                String text = DatasetCodec.of(dataset).schemas().asNewest(readSchema(schema));
+                dataset = await(admin.addSchema(name, text));
+            }
             ObjectNode document = Output.object().put("schemas", dataset.getSchemasCount());
-            if (dataset.getSchemasCount() == 0) {
+            int shown = DatasetCodec.of(dataset).schemas().currentId();
+            if (shown == 0) {
                 print(document.putNull("schema"), name + " has no schema.");
                 return;
             }
             document.set(
                     "schema",
-                    new ObjectMapper().readTree(dataset.getSchemasList().getLast()));
+                    new ObjectMapper().readTree(dataset.getSchemas(shown - 1)));
             print(document, document.get("schema").toPrettyString());
         }
     }

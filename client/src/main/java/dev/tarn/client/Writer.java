@@ -102,17 +102,28 @@ final class Writer {
     private CompletableFuture<Dataset> register(Dataset dataset, Request request, long deadlineMs) {
         CompletableFuture<Dataset> registered = completedFuture(dataset);
         for (Schema schema : request.schemas()) {
-            registered = registered.thenCompose(current -> {
-                Schemas known = DatasetCodec.of(current).schemas();
-                return known.find(schema).isPresent()
-                        ? completedFuture(current)
-                        : commands.submit(
-                                current,
-                                Command.newBuilder().setAddSchema(known.evolve(schema)),
-                                deadlineMs - loop.nowMs());
-            });
+            registered = registered.thenCompose(current -> register(current, schema, deadlineMs));
         }
         return registered;
+    }
+
+    /** Starts again from the newest schema whenever another writer was first. */
+    private CompletableFuture<Dataset> register(Dataset dataset, Schema schema, long deadlineMs) {
+        Schemas known = DatasetCodec.of(dataset).schemas();
+        if (known.find(schema).isPresent()) {
+            return completedFuture(dataset);
+        }
+        Command.Builder add =
+                Command.newBuilder().setAddSchema(known.evolve(schema)).setExtendsSchemas(known.newestId());
+        return commands.submit(dataset, add, deadlineMs - loop.nowMs())
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
+                        ? CompletableFuture.failedFuture(failure)
+                        : control.sync(deadlineMs - loop.nowMs()).thenCompose(state -> {
+                            Dataset now = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+                            return now.getSchemasCount() > known.newestId()
+                                    ? register(now, schema, deadlineMs)
+                                    : CompletableFuture.failedFuture(failure);
+                        }));
     }
 
     private CompletableFuture<EncodedWrites> openStream(EncodedWrites writes, long deadlineMs) {

@@ -126,6 +126,10 @@ final class Commands {
                 .build();
         rehearse(command);
         if (!dataset.getSchemasList().contains(command.getAddSchema())) {
+            if (asked.hasExtendsSchemas() && asked.getExtendsSchemas() != dataset.getSchemasCount()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
+            }
             DatasetCodec.of(dataset).schemas().checkNext(command.getAddSchema());
         }
         return command;

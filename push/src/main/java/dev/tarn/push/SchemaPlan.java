@@ -1,5 +1,7 @@
 package dev.tarn.push;
 
+import dev.tarn.protocol.control.States;
+import dev.tarn.proto.Command;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
@@ -78,7 +80,13 @@ public final class SchemaPlan {
     public void register(Admin admin) {
         List<String> schemas = planned.getSchemasList();
         for (int index = before.getSchemasCount(); index < schemas.size(); index++) {
-            Dataset now = TarnClient.await(admin.addSchema(planned.getSpec().getName(), schemas.get(index)));
+            Command add = Command.newBuilder()
+                    .setDataset(planned.getSpec().getName())
+                    .setDatasetId(planned.getId())
+                    .setAddSchema(schemas.get(index))
+                    .setExtendsSchemas(index)
+                    .build();
+            Dataset now = States.requireDataset(TarnClient.await(admin.submit(add)), add.getDataset(), planned.getId());
             if (now.getSchemasList().indexOf(schemas.get(index)) != index) {
                 throw new TarnException(
                         ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");

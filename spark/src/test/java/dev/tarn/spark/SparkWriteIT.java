@@ -219,6 +219,8 @@ class SparkWriteIT {
         } finally {
             checksums.forEach(spark.conf()::unset);
         }
+        assertThatThrownBy(writer(losingAShuffle(true), "retried")::save).hasStackTraceContaining("indeterminate output");
+        assertThat(export("retried")).hasSize(1000);
         writer(losingAShuffle(false), "retried").save();
         assertThat(export("retried")).hasSize(1000);
     }
