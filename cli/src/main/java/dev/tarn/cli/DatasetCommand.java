@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import java.util.Collections;
 import dev.tarn.records.DatasetCodec;
 import static dev.tarn.client.TarnClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -47,6 +48,13 @@ final class DatasetCommand {
 
         @Option(names = "--key", paramLabel = "COL", split = ",", description = "The key's columns.")
         List<String> keyColumns = new ArrayList<>();
+
+        @Option(
+                names = "--place-by",
+                paramLabel = "COL",
+                split = ",",
+                description = "Leading key columns. Rows that share them are in one partition, and are read together.")
+        List<String> placeBy = new ArrayList<>();
 
         @Option(names = "--bytes", description = "Keys and values are opaque bytes.")
         boolean bytes;
@@ -146,9 +154,13 @@ final class DatasetCommand {
             if (bytes && schema != null) {
                 throw wrongUsage("A dataset of opaque bytes takes no --schema");
             }
+            if (Collections.indexOfSubList(keyColumns, placeBy) != 0) {
+                throw wrongUsage("--place-by takes the leading columns of --key, in their order");
+            }
             DatasetSpec.Builder spec = DatasetSpec.newBuilder()
                     .setName(name)
                     .addAllKeyColumns(keyColumns)
+                    .setPlacingColumns(placeBy.equals(keyColumns) ? 0 : placeBy.size())
                     .setReplicas(replicas)
                     .setExpectedBytes(size)
                     .setExpectedKeysPerSecond(reads)

@@ -1,5 +1,7 @@
 package dev.tarn.cli;
 
+import java.util.stream.LongStream;
+import dev.tarn.proto.PartitionManifest;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -165,6 +167,30 @@ class SchemasIT {
         });
         assertThat(cluster.tarn("dataset", "schema", "race").at("/schema/fields").findValuesAsText("name"))
                 .containsExactlyInAnyOrder("id", "a", "b", "c", "d");
+    }
+
+    @Test
+    void rowsThatShareTheirLeadingColumnShareAPartition() throws IOException {
+        assertThat(cluster.run("dataset", "create", "placed", "--key", "member,item", "--place-by", "item").exitCode()).isEqualTo(2);
+        cluster.tarn("dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "8");
+        cluster.tarn("push", "placed", file(IntStream.range(0, 50)
+                .mapToObj(item -> "{'member':'a,b','item':" + item + ",'n':" + item + "}\n")
+                .collect(joining())));
+        assertThat(await(client.admin().describe("placed")).getPushes(0).getManifest().getPartitionsList())
+                .extracting(PartitionManifest::getKeys)
+                .containsOnly(0L, 50L);
+
+        RecordDataset rows = client.records("placed");
+        write(rows, IntStream.range(50, 100).mapToObj(item -> RecordWrite.put(List.of("a,b", item), Map.of("n", item))).toArray(RecordWrite[]::new));
+        write(rows, RecordWrite.set(List.of("a,b", 0), Map.of("n", 0)), RecordWrite.delete(List.of("a,b", 99)));
+
+        List<List<Object>> keys = IntStream.range(0, 100).mapToObj(item -> List.<Object>of("a,b", item)).toList();
+        assertThat(rows.getAll(keys, inSession()).values())
+                .extracting(row -> row == null ? 99L : row.get("n"))
+                .containsExactlyElementsOf(LongStream.range(0, 100).boxed().toList());
+        assertThat(rows.get(keys.get(99), inSession()).value()).isNull();
+        assertThat(cluster.tarn("get", "placed", "a\\,b,7").at("/values/0/n").asInt()).isEqualTo(7);
+        cluster.tarn("verify", "placed");
     }
 
     @Test

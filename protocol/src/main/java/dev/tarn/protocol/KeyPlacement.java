@@ -10,7 +10,7 @@ import java.io.Serializable;
  */
 public record KeyPlacement(int partitions, int columns) implements Serializable {
     public static KeyPlacement of(DatasetSpec spec) {
-        return new KeyPlacement(spec.getPartitions(), 0);
+        return new KeyPlacement(spec.getPartitions(), spec.getPlacingColumns());
     }
 
     public int partition(byte[] key) {

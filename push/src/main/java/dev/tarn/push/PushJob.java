@@ -1,5 +1,6 @@
 package dev.tarn.push;
 
+import dev.tarn.protocol.KeyPlacement;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tarn.client.Admin;
@@ -52,7 +53,7 @@ public final class PushJob {
     private PushJob(TarnClient client, Dataset dataset, long pushId) {
         this.admin = client.admin();
         this.dataset = dataset;
-        this.target = new PushTarget(dataset.getId(), pushId, dataset.getSpec().getPartitions());
+        this.target = new PushTarget(dataset.getId(), pushId, KeyPlacement.of(dataset.getSpec()), null);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
         this.sender = new BlockSender(client.log(), target, windowBytes);
     }
@@ -107,7 +108,7 @@ public final class PushJob {
                 .thenRun(() -> target = new PushTarget(
                         target.datasetId(),
                         target.pushId(),
-                        target.partitions(),
+                        target.placement(),
                         coding.dictionary().orElseThrow()));
     }
 

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 public record PushTarget(
         long datasetId,
         long pushId,
-        int partitions,
+        KeyPlacement placement,
         @Nullable ByteString dictionary) implements Serializable {
     public PushTarget(long datasetId, long pushId, int partitions) {
-        this(datasetId, pushId, partitions, null);
+        this(datasetId, pushId, new KeyPlacement(partitions, 0), null);
     }
 
-    public KeyPlacement placement() {
-        return new KeyPlacement(partitions, 0);
+    public int partitions() {
+        return placement.partitions();
     }
 
     Coding coding() {

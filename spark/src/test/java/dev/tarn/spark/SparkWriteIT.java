@@ -200,6 +200,15 @@ class SparkWriteIT {
     }
 
     @Test
+    void rowsArePlacedByTheirLeadingColumn() {
+        cluster.tarn("dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "33");
+
+        writer(spark.range(100).selectExpr("id % 10 member", "id item", "id n"), "placed").save();
+
+        assertThat(cluster.tarn("get", "placed", "3,3", "3,93", "7,17").findValuesAsText("n")).containsExactly("3", "93", "17");
+    }
+
+    @Test
     void aShuffleThatIsComputedAgainNeverLosesKeys() throws IOException {
         create("retried");
         List<String> checksums = List.of(

@@ -31,6 +31,7 @@ public final class DatasetRows {
         Version current = States.currentVersion(dataset);
         ObjectNode summary = JSON.objectNode().put("name", spec.getName());
         spec.getKeyColumnsList().forEach(summary.putArray("key")::add);
+        spec.getKeyColumnsList().stream().limit(spec.getPlacingColumns()).forEach(summary.putArray("place_by")::add);
         summary.put("partitions", spec.getPartitions())
                 .put("replicas", States.replicas(spec))
                 .put("rewind_ms", spec.hasRewindMs() ? Long.valueOf(spec.getRewindMs()) : null)

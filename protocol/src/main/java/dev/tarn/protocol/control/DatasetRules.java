@@ -47,6 +47,12 @@ final class DatasetRules {
         }
         checkKept(state, spec);
         checkNewId(state, id);
+        if (spec.getPlacingColumns() != 0) {
+            States.requireUpgraded(state, "Placement by a part of the key");
+            if (spec.getPlacingColumns() < 0 || spec.getPlacingColumns() >= spec.getKeyColumnsCount()) {
+                throw Rejections.invalid("Rows can be placed only by some of the key's leading columns");
+            }
+        }
         List<Long> zeros = Collections.nCopies(spec.getPartitions(), 0L);
         Dataset.Builder dataset = Dataset.newBuilder()
                 .setId(id)
