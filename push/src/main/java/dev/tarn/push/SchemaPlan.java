@@ -1,5 +1,6 @@
 package dev.tarn.push;
 
+import java.util.function.Consumer;
 import dev.tarn.protocol.control.States;
 import dev.tarn.proto.Command;
 import dev.tarn.client.Admin;
@@ -20,23 +21,16 @@ import org.apache.avro.Schema;
  * registered only once all rows have passed. So a bad file leaves no schema behind, which could never be taken back.
  */
 public final class SchemaPlan {
-    private final Dataset planned;
+    private Dataset planned;
     private final Dataset before;
     private final Map<Schema, String> inputs;
 
     /** Refuses a schema that doesn't fit the dataset, with the name that the map gives for its origin. */
     public SchemaPlan(Dataset dataset, Map<Schema, String> inputs) {
-        Dataset extended = dataset;
-        for (Map.Entry<Schema, String> input : inputs.entrySet()) {
-            try {
-                extended = extend(extended, input.getKey());
-            } catch (TarnException e) {
-                throw new TarnException(e.code(), input.getValue() + ": " + e.getMessage(), e);
-            }
-        }
         this.before = dataset;
+        this.planned = dataset;
         this.inputs = inputs;
-        this.planned = extended;
+        forEachInput(input -> planned = extend(planned, input));
     }
 
     private static Dataset extend(Dataset dataset, Schema input) {
@@ -57,13 +51,17 @@ public final class SchemaPlan {
      * schema of its own, so encode its rows with {@link DatasetCodec#newestOnly}.
      */
     public void requireShown() {
-        DatasetCodec codec = DatasetCodec.of(before);
-        inputs.forEach((input, origin) -> codec.schemas().findRemoved(input).ifPresent(column -> {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    origin + ": Field '" + column + "' was removed from the dataset's schema, so reads would not show"
-                            + " it. Leave it out, bring it back with `tarn dataset schema`, or confirm the push");
-        }));
+        forEachInput(DatasetCodec.of(before).schemas()::requireShown);
+    }
+
+    private void forEachInput(Consumer<Schema> action) {
+        inputs.forEach((input, origin) -> {
+            try {
+                action.accept(input);
+            } catch (TarnException e) {
+                throw new TarnException(e.code(), origin + ": " + e.getMessage(), e);
+            }
+        });
     }
 
     /** For {@code RawDataset.writeAsync}: writes that were encoded for this dataset, and fit no other of its name. */

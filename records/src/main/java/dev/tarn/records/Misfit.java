@@ -42,6 +42,12 @@ final class Misfit extends TarnException {
                 .in(name);
     }
 
+    static Misfit removed(String path) {
+        return new Misfit("was removed from the dataset's schema, so reads would not show it. Leave it out, bring it back"
+                        + " with `tarn dataset schema`, or confirm the push")
+                .in(path);
+    }
+
     static Misfit givenTwice(String name) {
         return new Misfit("is given twice, under two spellings").in(name);
     }

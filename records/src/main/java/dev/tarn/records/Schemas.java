@@ -186,16 +186,13 @@ public final class Schemas {
         return text;
     }
 
-    /** The path of a column of the input that the dataset once had, and that reads no longer show. */
-    public Optional<String> findRemoved(Schema input) {
-        if (currentId() == 0 || holds(currentId(), input)) {
-            return Optional.empty();
+    /** Refuses an input with a column that the dataset once had, and that reads no longer show. */
+    public void requireShown(Schema input) {
+        if (currentId() != 0 && !holds(currentId(), input)) {
+            usableIds().skip(1).forEach(id -> Conversion.findRemoved(input, row(id), newestRow()).ifPresent(path -> {
+                throw Misfit.removed(path);
+            }));
         }
-        return usableIds()
-                .skip(1)
-                .mapToObj(id -> Conversion.findRemoved(input, row(id), newestRow()))
-                .flatMap(Optional::stream)
-                .findFirst();
     }
 
     boolean isBytes() {
@@ -217,7 +214,15 @@ public final class Schemas {
 
     /** The newest schema with all these fields, so that a writer of a field that was since removed keeps working. */
     int newestWith(Collection<String> fields) {
-        if (newestOnly || hasAll(currentId(), fields)) {
+        if (hasAll(currentId(), fields)) {
+            return currentId();
+        }
+        if (newestOnly) {
+            for (String name : fields) {
+                if (Names.find(newestRow(), name) == null && fieldType(name).isPresent()) {
+                    throw Misfit.removed(name);
+                }
+            }
             return currentId();
         }
         return usableIds().filter(id -> hasAll(id, fields)).findFirst().orElse(currentId());

@@ -116,9 +116,9 @@ class SchemaHistoryTest {
         String full = row("n 'int'", "s ['null'," + record("S", "x 'int'", "why ['null','string']") + "]");
         String shorter = row("n 'int'", "s ['null'," + record("S", "x 'int'") + "]");
         DatasetCodec codec = codec(full, shorter);
-        assertThat(codec.schemas().findRemoved(Schemas.parse(full))).hasValue("s.why");
-        assertThat(codec.schemas().findRemoved(Schemas.parse(row("n 'int'", "why 'int'"))))
-                .isEmpty();
+        assertRefused(() -> codec.schemas().requireShown(Schemas.parse(full)), "'s.why' was removed");
+        codec.schemas().requireShown(Schemas.parse(row("n 'int'", "why 'int'")));
+        assertRefused(() -> encode(codec(full, row("n 'int'")).newestOnly(), "{'n':1,'s':null}"), "'s' was removed");
         assertRefused(() -> encode(codec.newestOnly(), "{'n':1,'s':{'x':1,'why':'a'}}"), "'s.why'");
 
         String again = codec.schemas().asNewest(full);
