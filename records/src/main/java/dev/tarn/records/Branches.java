@@ -17,13 +17,15 @@ final class Branches {
     /** The index of the other union's branch that is the same type as {@code branch}, or {@link #NONE}. */
     static int same(Schema union, Schema branch, Schema other) {
         List<Schema> others = Types.branches(other);
-        if (!Types.isNamed(branch)) {
-            return only(others, to -> Types.same(branch, to));
-        }
-        int exact =
-                only(others, to -> Types.same(branch, to) && to.getFullName().equals(branch.getFullName()));
-        if (exact != NONE) {
+        Integer exact = other.isUnion() ? other.getIndexNamed(branch.getFullName()) : null;
+        if (exact != null && Types.same(branch, others.get(exact))) {
             return exact;
+        }
+        if (!other.isUnion() && Types.same(branch, other) && other.getFullName().equals(branch.getFullName())) {
+            return 0;
+        }
+        if (!Types.isNamed(branch)) {
+            return NONE;
         }
         if (!hasSeveral(union, branch) && !hasSeveral(other, branch)) {
             return only(others, to -> Types.same(branch, to));

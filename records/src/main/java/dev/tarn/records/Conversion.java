@@ -27,13 +27,12 @@ final class Conversion {
                 };
     }
 
-    /** A key also takes its own text, and a key of text takes an integer. Only bytes would read text as base64. */
+    /**
+     * A key also takes its own text, except for bytes, which would read it as base64. An integer is no key of text: 7 may
+     * once have been 007.
+     */
     static void checkKey(Schema from, Schema to) {
-        Kind source = Kind.of(from);
-        Kind target = Kind.of(to);
-        boolean asText = source == Kind.STRING
-                ? target != Kind.BYTES && target != Kind.FIXED
-                : source.isInteger() && target == Kind.STRING;
+        boolean asText = Kind.of(from) == Kind.STRING && Kind.of(to) != Kind.BYTES && Kind.of(to) != Kind.FIXED;
         if (!asText && !converts(from, to)) {
             throw new Misfit("is a key column of " + Types.describe(to) + ", not " + Types.describe(from));
         }

@@ -2,7 +2,6 @@ package dev.tarn.records;
 
 import dev.tarn.protocol.Limits;
 import java.util.List;
-import java.util.function.Predicate;
 import org.apache.avro.Schema;
 
 /** Which schemas a dataset accepts. */
@@ -11,6 +10,7 @@ final class SchemaRules {
     private static final int MAX_SCHEMA_CHARS = 2 << 20;
     private static final int MAX_DATASET_CHARS = 8 << 20;
     private static final int MAX_BRANCHES = 256;
+    private static final int MAX_ALIASES = 256;
     private static final int MAX_NAME_CHARS = 1024;
 
     private SchemaRules() {}
@@ -37,6 +37,7 @@ final class SchemaRules {
     static void checkNew(Schema schema) {
         checkShape(schema);
         for (Schema type : Types.all(schema)) {
+            Limits.check("The number of a type's aliases", Types.isNamed(type) ? type.getAliases().size() : 0, MAX_ALIASES);
             switch (type.getType()) {
                 case RECORD -> type.getFields().forEach(field -> checkField(type, field));
                 case ENUM -> type.getEnumSymbols().forEach(SchemaRules::checkName);
@@ -52,6 +53,7 @@ final class SchemaRules {
 
     private static void checkField(Schema record, Schema.Field field) {
         checkName(field.name());
+        Limits.check("The number of a field's aliases", field.aliases().size(), MAX_ALIASES);
         for (String alias : field.aliases()) {
             Schema.Field named = Names.byNameOrAlias(record, alias);
             if (named == null || named.pos() != field.pos()) {
@@ -92,57 +94,5 @@ final class SchemaRules {
     static void checkEvolution(Schema earlier, int earlierId, Schema next) {
         Resolution.ofRecords(earlier, next).check("schema " + earlierId, "the new schema");
         Resolution.ofRecords(next, earlier).check("the new schema", "schema " + earlierId);
-    }
-
-    /**
-     * Refuses a change of name that would hide a field's stored values: one of letter case without an alias, and the
-     * loss of an alias.
-     *
-     * @param wasUsed whether any schema has had a field of that name
-     */
-    static void checkRenames(Schema earlier, Schema next, Predicate<String> wasUsed) {
-        for (Schema from : Types.branches(earlier)) {
-            int index = Branches.same(earlier, from, next);
-            if (index == Branches.NONE) {
-                continue;
-            }
-            Schema to = Types.branches(next).get(index);
-            switch (to.getType()) {
-                case ARRAY -> checkRenames(from.getElementType(), to.getElementType(), wasUsed);
-                case MAP -> checkRenames(from.getValueType(), to.getValueType(), wasUsed);
-                case RECORD -> from.getFields().forEach(field -> checkRename(from, field, to, wasUsed));
-                default -> {}
-            }
-        }
-    }
-
-    private static void checkRename(Schema earlier, Schema.Field field, Schema next, Predicate<String> wasUsed) {
-        Schema.Field kept = Names.counterpart(earlier, field, next);
-        if (kept == null) {
-            Schema.Field respelled = Names.target(earlier, field, next);
-            if (respelled != null) {
-                throw needsAlias(respelled, field.name());
-            }
-            return;
-        }
-        // A field that goes back to an old name is still found through the aliases of the schemas in between.
-        boolean goesBack = field.aliases().contains(kept.name());
-        for (String name : Names.all(earlier, field)) {
-            boolean known = name.equals(kept.name()) || kept.aliases().contains(name);
-            boolean taken = !known && next.getField(name) != null;
-            if (taken || (!known && !goesBack && wasUsed.test(name))) {
-                throw needsAlias(kept, name);
-            }
-        }
-        try {
-            checkRenames(field.schema(), kept.schema(), wasUsed);
-        } catch (Misfit e) {
-            throw e.in(kept.name());
-        }
-    }
-
-    private static Misfit needsAlias(Schema.Field field, String earlierName) {
-        return new Misfit("needs the alias '" + earlierName + "', or what is stored under that name would be lost")
-                .in(field.name());
     }
 }

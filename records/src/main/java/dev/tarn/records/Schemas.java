@@ -136,8 +136,7 @@ public final class Schemas {
             checkAgainst(
                     id,
                     value,
-                    later -> SchemaRules.checkRenames(
-                            value(id), later, name -> used.get().contains(name)));
+                    later -> new RenameRules(name -> used.get().contains(name)).check(value(id), later));
         });
     }
 
@@ -179,6 +178,11 @@ public final class Schemas {
     public String evolve(Schema input) {
         refuseBytes();
         SchemaRules.checkShape(input);
+        for (String column : keyColumns) {
+            if (Names.find(input, column) == null) {
+                throw Misfit.unknownField(input, column);
+            }
+        }
         Schema next = currentId() == 0 ? SchemaMerger.first(input, keyColumns) : SchemaMerger.merge(newestRow(), input);
         Conversion.checkFields(input, next, keyColumns);
         String text = next.toString();

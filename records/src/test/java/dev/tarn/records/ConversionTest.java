@@ -62,6 +62,7 @@ class ConversionTest {
             timestamp-micros | '2026-05-06T07:00:00Z' | long | timestamp-micros
             long | 1778050800000000 | timestamp-micros | long
             date | '2026-05-06' | int | date
+            int | 501 | string | int
             date | '2026-05-06' | string | date
             duration-micros | 'PT1S' | long | duration-micros
             decimal(9,2) | '12.50' | decimal(3,2) | 12.50
