@@ -34,7 +34,8 @@ each start, and an old one would otherwise hide the newer columns.
 
 **Schemas are parsed late, shared, and held softly.** Each new schema made a new codec that parsed all earlier ones, and a
 cache kept 1,024 codecs, so memory grew with the square of the history. Parsing late also means that a broken schema stops
-nothing but the values that name it.
+nothing but the values that name it. After checking and adding 31 schemas of 1,000 columns in one process, the heap held
+513 MiB after a full collection, and now holds 38 MiB. 140 such schemas pass in a heap of 128 MiB.
 
 ## A wrong guess
 
