@@ -1,7 +1,5 @@
 package dev.tarn.cli;
 
-import java.util.Collections;
-import dev.tarn.records.DatasetCodec;
 import static dev.tarn.client.TarnClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,12 +14,14 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -225,9 +225,7 @@ final class DatasetCommand {
                 print(document.putNull("schema"), name + " has no schema.");
                 return;
             }
-            document.set(
-                    "schema",
-                    new ObjectMapper().readTree(dataset.getSchemas(shown - 1)));
+            document.set("schema", new ObjectMapper().readTree(dataset.getSchemas(shown - 1)));
             print(document, document.get("schema").toPrettyString());
         }
     }

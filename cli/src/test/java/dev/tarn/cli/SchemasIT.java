@@ -1,7 +1,5 @@
 package dev.tarn.cli;
 
-import java.util.stream.LongStream;
-import dev.tarn.proto.PartitionManifest;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.PartitionManifest;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.records.Schemas;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -63,7 +63,8 @@ class SchemasIT {
     }
 
     private static void up() {
-        ProcessBuilder up = cluster.command("local", "up", "--dir", cluster.file().getParent().toString());
+        ProcessBuilder up = cluster.command(
+                "local", "up", "--dir", cluster.file().getParent().toString());
         up.environment().put("TARN_JAVA_OPTS", "-Xmx400m");
         CommandResult result = CommandRunner.run(up, "");
         assertThat(result.exitCode()).as(result.stderr()).isZero();
@@ -83,16 +84,21 @@ class SchemasIT {
     private void growSchema(String name, int columns, int schemas) {
         RecordDataset rows = create(name, null);
         for (int i = 0; i < schemas; i++) {
-            await(client.admin().addSchema(name, schema(IntStream.range(0, columns + i).mapToObj(n -> "c" + n))));
+            await(client.admin()
+                    .addSchema(name, schema(IntStream.range(0, columns + i).mapToObj(n -> "c" + n))));
             write(rows, RecordWrite.put(i, Map.of("c0", i)), RecordWrite.set(-1, Map.of("c" + (columns + i - 1), i)));
         }
         List<Integer> keys = IntStream.range(0, schemas).boxed().toList();
         for (String region : cluster.config().regions()) {
             try (TarnClient reader = TarnClient.connect(cluster.config(), region)) {
-                assertThat(reader.records(name).select("c0").getAll(keys, inSession()).values())
+                assertThat(reader.records(name)
+                                .select("c0")
+                                .getAll(keys, inSession())
+                                .values())
                         .extracting(row -> row.get("c0"))
                         .containsExactlyElementsOf(keys);
-                assertThat(reader.records(name).get(-1, inSession()).value().get("c" + columns)).isEqualTo(1);
+                assertThat(reader.records(name).get(-1, inSession()).value().get("c" + columns))
+                        .isEqualTo(1);
             }
         }
         assertThat(cluster.local().nodes()).allMatch(LocalNode::isUp);
@@ -121,8 +127,11 @@ class SchemasIT {
                 .setSchemasChecked(1)
                 .setAddSchema("{not a schema")
                 .build();
-        await(client.log().append(Topic.CONTROL, 0, ControlFold.record(unchecked).toByteArray()));
-        await(client.admin().awaitState(state -> state.getDatasetsOrThrow("broken").getSchemasCount() == 2, Duration.ofSeconds(30)));
+        await(client.log()
+                .append(Topic.CONTROL, 0, ControlFold.record(unchecked).toByteArray()));
+        await(client.admin()
+                .awaitState(
+                        state -> state.getDatasetsOrThrow("broken").getSchemasCount() == 2, Duration.ofSeconds(30)));
 
         cluster.tarn("push", "beside", file("{'id':1,'a':5}"));
         cluster.local().kill(cluster.local().nodes(node -> node.role() == Role.SERVER));
@@ -130,7 +139,9 @@ class SchemasIT {
 
         assertThat(get("beside")).isEqualTo("{'a':5}");
         write(broken, RecordWrite.put(2, Map.of("a", 2)));
-        assertThat(broken.getAll(List.of(1, 2), inSession()).values()).extracting(row -> row.get("a")).containsExactly(1, 2);
+        assertThat(broken.getAll(List.of(1, 2), inSession()).values())
+                .extracting(row -> row.get("a"))
+                .containsExactly(1, 2);
         cluster.tarn("dataset", "schema", "broken");
         cluster.tarn("push", "broken", file("{'id':1,'a':3,'b':4}"), "--as-of", "now", "--confirm");
         assertThat(get("broken")).isEqualTo("{'a':3,'b':4}");
@@ -147,7 +158,11 @@ class SchemasIT {
         await(client.admin().describe("undo"));
         write(rows, RecordWrite.set(1, Map.of("views", 2)));
         assertThat(rows.get(1, inSession()).value()).hasToString("{\"views\": 2}");
-        assertThat(rows.as(Schemas.parse(schema("views", "city"))).get(1, inSession()).value().get("city")).isEqualTo(69);
+        assertThat(rows.as(Schemas.parse(schema("views", "city")))
+                        .get(1, inSession())
+                        .value()
+                        .get("city"))
+                .isEqualTo(69);
 
         cluster.tarn("dataset", "schema", "undo", schema("views", "city"));
         assertThat(get("undo")).isEqualTo("{'views':2,'city':69}");
@@ -165,37 +180,59 @@ class SchemasIT {
                 own.records("race").put(row);
             }
         });
-        assertThat(cluster.tarn("dataset", "schema", "race").at("/schema/fields").findValuesAsText("name"))
+        assertThat(cluster.tarn("dataset", "schema", "race")
+                        .at("/schema/fields")
+                        .findValuesAsText("name"))
                 .containsExactlyInAnyOrder("id", "a", "b", "c", "d");
     }
 
     @Test
     void rowsThatShareTheirLeadingColumnShareAPartition() throws IOException {
-        assertThat(cluster.run("dataset", "create", "placed", "--key", "member,item", "--place-by", "item").exitCode()).isEqualTo(2);
-        cluster.tarn("dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "8");
-        cluster.tarn("push", "placed", file(IntStream.range(0, 50)
-                .mapToObj(item -> "{'member':'a,b','item':" + item + ",'n':" + item + "}\n")
-                .collect(joining())));
-        assertThat(await(client.admin().describe("placed")).getPushes(0).getManifest().getPartitionsList())
+        assertThat(cluster.run("dataset", "create", "placed", "--key", "member,item", "--place-by", "item")
+                        .exitCode())
+                .isEqualTo(2);
+        cluster.tarn(
+                "dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "8");
+        cluster.tarn(
+                "push",
+                "placed",
+                file(IntStream.range(0, 50)
+                        .mapToObj(item -> "{'member':'a,b','item':" + item + ",'n':" + item + "}\n")
+                        .collect(joining())));
+        assertThat(await(client.admin().describe("placed"))
+                        .getPushes(0)
+                        .getManifest()
+                        .getPartitionsList())
                 .extracting(PartitionManifest::getKeys)
                 .containsOnly(0L, 50L);
 
         RecordDataset rows = client.records("placed");
-        write(rows, IntStream.range(50, 100).mapToObj(item -> RecordWrite.put(List.of("a,b", item), Map.of("n", item))).toArray(RecordWrite[]::new));
+        write(
+                rows,
+                IntStream.range(50, 100)
+                        .mapToObj(item -> RecordWrite.put(List.of("a,b", item), Map.of("n", item)))
+                        .toArray(RecordWrite[]::new));
         write(rows, RecordWrite.set(List.of("a,b", 0), Map.of("n", 0)), RecordWrite.delete(List.of("a,b", 99)));
 
-        List<List<Object>> keys = IntStream.range(0, 100).mapToObj(item -> List.<Object>of("a,b", item)).toList();
+        List<List<Object>> keys = IntStream.range(0, 100)
+                .mapToObj(item -> List.<Object>of("a,b", item))
+                .toList();
         assertThat(rows.getAll(keys, inSession()).values())
                 .extracting(row -> row == null ? 99L : row.get("n"))
                 .containsExactlyElementsOf(LongStream.range(0, 100).boxed().toList());
         assertThat(rows.get(keys.get(99), inSession()).value()).isNull();
-        assertThat(cluster.tarn("get", "placed", "a\\,b,7").at("/values/0/n").asInt()).isEqualTo(7);
+        assertThat(cluster.tarn("get", "placed", "a\\,b,7").at("/values/0/n").asInt())
+                .isEqualTo(7);
         cluster.tarn("verify", "placed");
     }
 
     @Test
     void vectorsArriveInOneArray() {
-        RecordDataset rows = create("vectors", schema("n", "v").replaceAll("(\"v\",\"type\":\\[\"null\",)\"int\"", "$1{\"type\":\"array\",\"items\":\"float\"}"));
+        RecordDataset rows = create(
+                "vectors",
+                schema("n", "v")
+                        .replaceAll(
+                                "(\"v\",\"type\":\\[\"null\",)\"int\"", "$1{\"type\":\"array\",\"items\":\"float\"}"));
         write(
                 rows,
                 RecordWrite.put(1, Map.of("v", new float[] {1, 2})),
@@ -208,12 +245,17 @@ class SchemasIT {
         assertThat(vectors.values()).containsExactly(0, 0, 3, 4, 0, 0, 1, 2);
         assertThat(vectors.found()).containsExactly(false, true, false, true);
         assertThat(vectors.get(1)).containsExactly(3, 4);
-        assertThatThrownBy(() -> await(rows.getVectorsAsync(List.of(1, 4), "v", inSession()))).hasMessageContaining("has 1 elements");
+        assertThatThrownBy(() -> await(rows.getVectorsAsync(List.of(1, 4), "v", inSession())))
+                .hasMessageContaining("has 1 elements");
         assertThatThrownBy(() -> rows.getVector(9, "n")).hasMessageContaining("a vector is");
     }
 
     private static RecordDataset create(String name, String schema) {
-        DatasetSpec spec = DatasetSpec.newBuilder().setName(name).addKeyColumns("id").setPartitions(2).build();
+        DatasetSpec spec = DatasetSpec.newBuilder()
+                .setName(name)
+                .addKeyColumns("id")
+                .setPartitions(2)
+                .build();
         await(client.admin().createDataset(spec, schema));
         return client.records(name);
     }
@@ -231,7 +273,8 @@ class SchemasIT {
     }
 
     private String file(String row) throws IOException {
-        return Files.writeString(Files.createTempFile(temp, "rows", ".jsonl"), row.replace('\'', '"')).toString();
+        return Files.writeString(Files.createTempFile(temp, "rows", ".jsonl"), row.replace('\'', '"'))
+                .toString();
     }
 
     private static String schema(String... columns) {

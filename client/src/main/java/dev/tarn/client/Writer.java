@@ -119,7 +119,8 @@ final class Writer {
                 .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
                         ? CompletableFuture.failedFuture(failure)
                         : control.sync(deadlineMs - loop.nowMs()).thenCompose(state -> {
-                            Dataset now = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+                            Dataset now = States.requireDataset(
+                                    state, dataset.getSpec().getName(), dataset.getId());
                             return now.getSchemasCount() > known.newestId()
                                     ? register(now, schema, deadlineMs)
                                     : CompletableFuture.failedFuture(failure);

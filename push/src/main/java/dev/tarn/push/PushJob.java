@@ -1,6 +1,5 @@
 package dev.tarn.push;
 
-import dev.tarn.protocol.KeyPlacement;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tarn.client.Admin;
@@ -11,6 +10,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;

@@ -1,18 +1,18 @@
 package dev.tarn.push;
 
-import java.util.function.Consumer;
-import dev.tarn.protocol.control.States;
-import dev.tarn.proto.Command;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 

@@ -43,8 +43,9 @@ final class Misfit extends TarnException {
     }
 
     static Misfit removed(String path) {
-        return new Misfit("was removed from the dataset's schema, so reads would not show it. Leave it out, bring it back"
-                        + " with `tarn dataset schema`, or confirm the push")
+        return new Misfit(
+                        "was removed from the dataset's schema, so reads would not show it. Leave it out, bring it back"
+                                + " with `tarn dataset schema`, or confirm the push")
                 .in(path);
     }
 

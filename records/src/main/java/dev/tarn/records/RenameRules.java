@@ -30,7 +30,8 @@ final class RenameRules {
                 case ARRAY -> check(from.getElementType(), to.getElementType());
                 case MAP -> check(from.getValueType(), to.getValueType());
                 case RECORD -> {
-                    if (checked.computeIfAbsent(from, unused -> Sets.newIdentityHashSet()).add(to)) {
+                    if (checked.computeIfAbsent(from, unused -> Sets.newIdentityHashSet())
+                            .add(to)) {
                         from.getFields().forEach(field -> checkField(from, field, to));
                     }
                 }

@@ -37,7 +37,10 @@ final class SchemaRules {
     static void checkNew(Schema schema) {
         checkShape(schema);
         for (Schema type : Types.all(schema)) {
-            Limits.check("The number of a type's aliases", Types.isNamed(type) ? type.getAliases().size() : 0, MAX_ALIASES);
+            Limits.check(
+                    "The number of a type's aliases",
+                    Types.isNamed(type) ? type.getAliases().size() : 0,
+                    MAX_ALIASES);
             switch (type.getType()) {
                 case RECORD -> type.getFields().forEach(field -> checkField(type, field));
                 case ENUM -> type.getEnumSymbols().forEach(SchemaRules::checkName);

@@ -134,9 +134,7 @@ public final class Schemas {
         usableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
             checkAgainst(
-                    id,
-                    value,
-                    later -> new RenameRules(name -> used.get().contains(name)).check(value(id), later));
+                    id, value, later -> new RenameRules(name -> used.get().contains(name)).check(value(id), later));
         });
     }
 
@@ -193,9 +191,12 @@ public final class Schemas {
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */
     public void requireShown(Schema input) {
         if (currentId() != 0 && !holds(currentId(), input)) {
-            usableIds().skip(1).forEach(id -> Conversion.findRemoved(input, row(id), newestRow()).ifPresent(path -> {
-                throw Misfit.removed(path);
-            }));
+            usableIds()
+                    .skip(1)
+                    .forEach(id -> Conversion.findRemoved(input, row(id), newestRow())
+                            .ifPresent(path -> {
+                                throw Misfit.removed(path);
+                            }));
         }
     }
 

@@ -201,11 +201,14 @@ class SparkWriteIT {
 
     @Test
     void rowsArePlacedByTheirLeadingColumn() {
-        cluster.tarn("dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "33");
+        cluster.tarn(
+                "dataset", "create", "placed", "--key", "member,item", "--place-by", "member", "--partitions", "33");
 
-        writer(spark.range(100).selectExpr("id % 10 member", "id item", "id n"), "placed").save();
+        writer(spark.range(100).selectExpr("id % 10 member", "id item", "id n"), "placed")
+                .save();
 
-        assertThat(cluster.tarn("get", "placed", "3,3", "3,93", "7,17").findValuesAsText("n")).containsExactly("3", "93", "17");
+        assertThat(cluster.tarn("get", "placed", "3,3", "3,93", "7,17").findValuesAsText("n"))
+                .containsExactly("3", "93", "17");
     }
 
     @Test
@@ -228,7 +231,8 @@ class SparkWriteIT {
         } finally {
             checksums.forEach(spark.conf()::unset);
         }
-        assertThatThrownBy(writer(losingAShuffle(true), "retried")::save).hasStackTraceContaining("indeterminate output");
+        assertThatThrownBy(writer(losingAShuffle(true), "retried")::save)
+                .hasStackTraceContaining("indeterminate output");
         assertThat(export("retried")).hasSize(1000);
         writer(losingAShuffle(false), "retried").save();
         assertThat(export("retried")).hasSize(1000);

@@ -306,7 +306,7 @@ public final class StateFeed {
     /** A client that knows only format 1 would take such a dataset for a plain one. */
     private void refuseIfMisread() {
         for (Dataset dataset : state.getDatasetsMap().values()) {
-            if (!dataset.getSpec().getOrderBy().isEmpty()) {
+            if (!dataset.getSpec().getOrderBy().isEmpty() || dataset.getSpec().getPlacingColumns() != 0) {
                 throw new TarnException(
                         ErrorCode.NEWER_FORMAT, "The cluster has a dataset that needs a newer release of the client");
             }
