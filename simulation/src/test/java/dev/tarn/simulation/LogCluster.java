@@ -26,12 +26,14 @@ final class LogCluster {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Truth truth;
+    private final StreamAudit streams;
     private final MemoryConnection memory;
     private final List<Outage> outages = new ArrayList<>();
     private final List<Runnable> waiting = new ArrayList<>();
     private long clockSkewMs;
 
-    LogCluster(Scheduler scheduler, RandomGenerator random, Truth truth) {
+    LogCluster(Scheduler scheduler, RandomGenerator random, Truth truth, StreamAudit streams) {
+        this.streams = streams;
         this.scheduler = scheduler;
         this.random = random;
         this.truth = truth;
@@ -65,8 +67,15 @@ final class LogCluster {
 
     CompletableFuture<Long> save(Topic topic, int partition, byte[] value) {
         CompletableFuture<Long> saved = memory.append(topic, partition, value);
-        scheduler.when(saved, _ -> truth.saved(topic, partition, value, wallClockMs()), _ -> {});
+        scheduler.when(saved, _ -> saved(topic, partition, value), _ -> {});
         return saved;
+    }
+
+    private void saved(Topic topic, int partition, byte[] value) {
+        streams.saved(topic, partition, value);
+        if (topic.kind() != Topic.Kind.STREAM || topic.datasetId() == truth.dataset().getId()) {
+            truth.saved(topic, partition, value, wallClockMs());
+        }
     }
 
     /** As when a broker with another clock takes over. */

@@ -50,9 +50,11 @@ final class Network {
 
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final StreamAudit streams;
     private final Map<String, Listener> listeners = new HashMap<>();
 
-    Network(Scheduler scheduler, RandomGenerator random) {
+    Network(Scheduler scheduler, RandomGenerator random, StreamAudit streams) {
+        this.streams = streams;
         this.scheduler = scheduler;
         this.random = random;
     }
@@ -71,6 +73,11 @@ final class Network {
                         address,
                         timeoutMs,
                         listener -> lost ? new CompletableFuture<>() : listener.handle(call));
+                reply.thenApply(value -> value.getStreamFeed().getChunk()).thenAccept(chunk -> {
+                    if (!chunk.isEmpty()) {
+                        streams.check(call.getFetchStream(), chunk);
+                    }
+                });
                 if (TRACE_CALLS) {
                     reply.whenComplete(
                             (value, failure) -> scheduler.note(() -> "call: " + caller.machine.name() + " to " + address

@@ -31,6 +31,7 @@ final class World implements AutoCloseable {
     final Shape shape;
     final History history = new History();
     final Truth truth;
+    final StreamAudit streams;
     final Network network;
     final LogCluster log;
     final ClusterConfig cluster;
@@ -51,8 +52,9 @@ final class World implements AutoCloseable {
         this.shape = shape;
         dir = temporaryDirectory();
         truth = new Truth(scheduler, shape, history);
-        network = new Network(scheduler, random);
-        log = new LogCluster(scheduler, random, truth);
+        streams = new StreamAudit(scheduler, shape.sizes());
+        network = new Network(scheduler, random, streams);
+        log = new LogCluster(scheduler, random, truth, streams);
         List<NodeConfig> configs = new ArrayList<>();
         for (String region : REGIONS) {
             configs.addAll(configs(region, Role.CONTROLLER, shape.controllers()));
@@ -84,7 +86,7 @@ final class World implements AutoCloseable {
     private static Path temporaryDirectory() {
         Path memory = Path.of("/dev/shm");
         try {
-            return Files.isWritable(memory)
+            return Files.isWritable(memory) && memory.toFile().getTotalSpace() > 2L << 30
                     ? Files.createTempDirectory(memory, "tarn-simulation")
                     : Files.createTempDirectory("tarn-simulation");
         } catch (IOException e) {

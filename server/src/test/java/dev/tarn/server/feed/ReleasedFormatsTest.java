@@ -3,6 +3,9 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Function;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.Test;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -47,13 +50,7 @@ class ReleasedFormatsTest {
     void aServersDirectoryOpensWhole(String release, String cluster, String node) throws IOException {
         Path original = FIXTURES.resolve(release).resolve("server");
         Path copy = dir.resolve("server");
-        List<Path> paths;
-        try (Stream<Path> walk = Files.walk(original)) {
-            paths = walk.map(original::relativize).toList();
-        }
-        for (Path path : paths) {
-            Files.copy(original.resolve(path), copy.resolve(path));
-        }
+        List<Path> paths = copy(original, copy);
 
         try (ServerDisk disk = ServerDisk.open(copy, cluster, node)) {
             Dataset members = disk.savedState().getDatasetsOrThrow("members");
@@ -69,6 +66,55 @@ class ReleasedFormatsTest {
                 .filteredOn(path -> Files.isRegularFile(original.resolve(path))
                         && !path.toString().endsWith(".seg"))
                 .allSatisfy(path -> assertThat(copy.resolve(path)).hasSameBinaryContentAs(original.resolve(path)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            updated      | 1 10, 21 22, 30 0, 40 0
+            expiring     | 1 10, 21 22, absent, 40 0
+            checkpointed | absent, 2 2, 9 8, absent""")
+    void composedEntriesAndUnfinishedRowsReadAsBeforeEvenAfterACrashInTheRewrite(String name, String rows)
+            throws IOException {
+        Dataset dataset = copyUpdates(name);
+        Path home = dir.resolve("server/replicas/%016x-0".formatted(dataset.getId()));
+        Path stream = home.resolve("stream");
+        Files.write(Files.createDirectory(stream.resolve("upgrade.tmp")).resolve("draft.seg"), new byte[9]);
+        Files.write(stream.resolve("0000000000000000005-1000000000002.seg"), new byte[9]);
+        Path pushed = home.resolve("base-%016x".formatted(States.currentVersion(dataset).getPushId()));
+        for (int start = 0; start < 2; start++) {
+            try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES);
+                    Base base = Base.open(pushed)) {
+                assertThat(read(dataset, store, base, row -> row.get("x") + " " + row.get("y")))
+                        .containsExactly(rows.split(", "));
+            }
+        }
+    }
+
+    @Test
+    void aStoreThatTookAnExpiryForADeleteIsFetchedAgain() throws IOException {
+        Path stream = dir.resolve("server/replicas/%016x-0/stream".formatted(copyUpdates("expired").getId()));
+        try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES)) {
+            assertThat(store.state().position()).isZero();
+        }
+    }
+
+    private Dataset copyUpdates(String dataset) throws IOException {
+        copy(FIXTURES.resolve("format-1/updates"), dir.resolve("server"));
+        try (ServerDisk disk =
+                ServerDisk.open(dir.resolve("server"), "f78709e3-fb4f-404f-b19b-d35ffb93fadf", "east-server-1")) {
+            return disk.savedState().getDatasetsOrThrow(dataset);
+        }
+    }
+
+    private static List<Path> copy(Path original, Path copy) throws IOException {
+        List<Path> paths;
+        try (Stream<Path> walk = Files.walk(original)) {
+            paths = walk.map(original::relativize).toList();
+        }
+        for (Path path : paths) {
+            Files.copy(original.resolve(path), copy.resolve(path));
+        }
+        return paths;
     }
 
     @ParameterizedTest
@@ -99,21 +145,23 @@ class ReleasedFormatsTest {
         }
     }
 
-    private void assertRows(Dataset members, StreamStore stream, Base base) {
+    private List<String> read(Dataset members, StreamStore stream, Base base, Function<GenericRecord, String> show) {
         DatasetCodec codec = DatasetCodec.of(members);
         Beneath beneath = Beneath.of(base, States.currentVersion(members).getCut(0));
-        List<String> rows;
         try (DeltaStore deltas = DeltaStore.open(dir.resolve("deltas"), stream, beneath, Sizes.DEFAULT)) {
             new StreamWriter(stream, () -> members, SEGMENT_BYTES).attach(deltas);
             RowReader reader = new RowReader(deltas.layers(), codec, Care.TRUSTING);
-            rows = Stream.of("1", "2", "3", "4")
+            return Stream.of("1", "2", "3", "4")
                     .map(key -> Optional.ofNullable(
                                     reader.read(key.getBytes(UTF_8)).value())
-                            .map(value -> codec.values().toRecord(value).toString())
+                            .map(value -> show.apply(codec.values().toRecord(value)))
                             .orElse("absent"))
                     .toList();
         }
-        assertThat(rows)
+    }
+
+    private void assertRows(Dataset members, StreamStore stream, Base base) {
+        assertThat(read(members, stream, base, GenericRecord::toString))
                 .containsExactly(
                         "{\"name\": \"pushed\", \"size\": 1}",
                         "{\"name\": \"streamed\", \"size\": 20}",

@@ -1,0 +1,55 @@
+package dev.tarn.simulation;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.FetchStream;
+import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.FeedChunk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps every stream's records, and holds each feed chunk to its limits in bytes. */
+final class StreamAudit {
+    /** For the headers of an entry or a chunk, and a time to live's clock. */
+    private static final int OVERHEAD_BYTES = 200;
+
+    private final Scheduler scheduler;
+    private final Sizes sizes;
+    private final Map<Stream, List<byte[]>> streams = new HashMap<>();
+    private int largestRecordBytes;
+
+    private record Stream(long datasetId, int partition) {}
+
+    StreamAudit(Scheduler scheduler, Sizes sizes) {
+        this.scheduler = scheduler;
+        this.sizes = sizes;
+    }
+
+    void saved(Topic topic, int partition, byte[] record) {
+        if (topic.kind() == Topic.Kind.STREAM) {
+            records(topic.datasetId(), partition).add(record);
+            largestRecordBytes = Math.max(largestRecordBytes, record.length);
+        }
+    }
+
+    List<byte[]> records(long datasetId, int partition) {
+        return streams.computeIfAbsent(new Stream(datasetId, partition), _ -> new ArrayList<>());
+    }
+
+    /** A reply may hold what was asked for and one more stored chunk, which is as large and one more write. */
+    void check(FetchStream fetch, ByteString encoded) {
+        FeedChunk chunk = FeedChunk.parse(encoded);
+        long limit = 2L * (Math.max(sizes.liveChunk(), sizes.bulkChunk()) + largestRecordBytes + 4 * OVERHEAD_BYTES);
+        scheduler.check(encoded.size() <= limit, () -> "A feed chunk has " + encoded.size() + " bytes, over " + limit);
+        long own = OVERHEAD_BYTES
+                + records(fetch.getDatasetId(), fetch.getPartition())
+                        .subList((int) chunk.from(), (int) chunk.to())
+                        .stream()
+                        .mapToLong(record -> record.length + OVERHEAD_BYTES)
+                        .sum();
+        scheduler.check(
+                encoded.size() <= own, () -> "Writes that may cost " + own + " bytes take " + encoded.size() + " in the feed");
+    }
+}
