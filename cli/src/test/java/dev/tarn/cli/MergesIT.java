@@ -80,7 +80,9 @@ class MergesIT {
         Awaitility.await().atMost(PATIENCE).until(() -> dataset().getVersions(0).getCut(0) >= written);
         assertThat(dataset().getTrim(0)).as("a rebuilt replica needs the ids").isZero();
 
-        write(west, List.of(second, first, RecordWrite.add(2, Map.of("views", 5)).withId("second")));
+        write(
+                west,
+                List.of(second, first, RecordWrite.add(2, Map.of("views", 5)).withId("second")));
         assertThat(read(1)).isEqualTo("11 []");
         assertThat(read(2)).isEqualTo("5 []");
     }
@@ -93,12 +95,15 @@ class MergesIT {
         assertThat(List.of(read(1), read(2), read(3))).containsExactly("1000 [1, 2]", "2 []", "absent");
 
         long written = session.position(0);
-        Awaitility.await().atMost(PATIENCE).until(() -> States.currentVersion(dataset()).getCut(0) >= written);
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .until(() -> States.currentVersion(dataset()).getCut(0) >= written);
         write(west, List.of(put(1, 100, 5), put(2, 19, 6), put(3, 49, 7)));
         assertThat(List.of(read(1), read(2), read(3))).containsExactly("5 []", "2 []", "absent");
         assertThatThrownBy(() -> write(east, List.of(RecordWrite.set(1, Map.of("views", 8)))))
                 .hasMessageContaining("is ordered by time");
-        assertThatThrownBy(() -> write(east, List.of(RecordWrite.delete(1)))).hasMessageContaining("is ordered by time");
+        assertThatThrownBy(() -> write(east, List.of(RecordWrite.delete(1))))
+                .hasMessageContaining("is ordered by time");
     }
 
     private static RecordWrite put(int key, long time, long views) {
@@ -116,7 +121,9 @@ class MergesIT {
     private void push(String asOf, long views) throws IOException {
         String row = "{\"id\": 1, \"time\": 100, \"views\": " + views + ", \"recent\": [1, 2]}";
         Path file = Files.writeString(dir.resolve("rows.jsonl"), row);
-        long version = cluster.tarn("push", name, file.toString(), "--as-of", asOf).get("version").asLong();
+        long version = cluster.tarn("push", name, file.toString(), "--as-of", asOf)
+                .get("version")
+                .asLong();
         await(east.admin().awaitServed(name, version, PATIENCE));
     }
 
@@ -125,7 +132,9 @@ class MergesIT {
     }
 
     private String read(int key) {
-        GenericRecord row = east.records(name).get(key, ReadOptions.in(session).withTimeout(PATIENCE)).value();
+        GenericRecord row = east.records(name)
+                .get(key, ReadOptions.in(session).withTimeout(PATIENCE))
+                .value();
         return row == null ? "absent" : row.get("views") + " " + row.get("recent");
     }
 

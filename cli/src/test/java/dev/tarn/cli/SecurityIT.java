@@ -32,6 +32,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.security.Keyring;
+import dev.tarn.store.FeedChunk;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -150,7 +151,8 @@ class SecurityIT {
                 NettyTransport plain =
                         new NettyTransport(new ClusterConfig(as("admin").id(), List.of()), 1)) {
             Call.Builder call = Call.newBuilder();
-            Call ownFeed = call.setFetchStream(FetchStream.newBuilder().setDatasetId(adsId))
+            Call ownFeed = call.setFetchStream(
+                            FetchStream.newBuilder().setFormat(FeedChunk.FORMAT).setDatasetId(adsId))
                     .build();
             assertThat(call(reader, server, ownFeed).join().hasStreamFeed()).isTrue();
             assertThat(failureOf(call(plain, server, ownFeed)).code()).isEqualTo(ErrorCode.UNAVAILABLE);

@@ -5,11 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.HashMap;
-import java.util.Random;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
@@ -31,14 +26,18 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -49,6 +48,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Legal writes that once killed, wedged or split real servers. No server may die, and all regions must agree. */
 class StreamBoundsIT {
@@ -95,7 +95,8 @@ class StreamBoundsIT {
         write(5_000, i -> RecordWrite.set(1, Map.of("n", i)));
         assertThat(read(rows, 1).get("n")).isEqualTo(4_999);
         assertAllAgree(1);
-        assertThat(servers()).allSatisfy(server -> assertThat(streamBytes(server)).isLessThan(2 << 20));
+        assertThat(servers())
+                .allSatisfy(server -> assertThat(streamBytes(server)).isLessThan(2 << 20));
     }
 
     @Test
@@ -124,7 +125,8 @@ class StreamBoundsIT {
         wipe(servers());
 
         assertThatThrownBy(() -> read(rows, 1))
-                .isInstanceOfSatisfying(TarnException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+                .isInstanceOfSatisfying(
+                        TarnException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
         assertThat(read(rows.select("n"), 1).get("n")).isEqualTo(5);
         assertThat(read(rows.select("a"), 1).get("a").toString()).hasSize(13 << 20);
     }
@@ -138,7 +140,8 @@ class StreamBoundsIT {
         assertAllAgree(keys);
         cluster.local().kill(servers());
         cluster.local().up();
-        assertThat(client.raw(NAME).get(Ints.toByteArray(keys - 1), patient()).value()).hasSize(8);
+        assertThat(client.raw(NAME).get(Ints.toByteArray(keys - 1), patient()).value())
+                .hasSize(8);
     }
 
     @Test
@@ -169,7 +172,8 @@ class StreamBoundsIT {
         for (int round = 0; !verified.isDone(); round++) {
             Map<String, Integer> fields = Map.of("n", round);
             write(1, _ -> RecordWrite.set(0, fields));
-            assertThat(rows.get(0, patient().withTimeout(FRESH)).value().get("n")).isEqualTo(round);
+            assertThat(rows.get(0, patient().withTimeout(FRESH)).value().get("n"))
+                    .isEqualTo(round);
         }
         assertThat(await(verified).differing()).isEmpty();
         assertThat(await(verified).keys()).isEqualTo(keys);
@@ -202,7 +206,10 @@ class StreamBoundsIT {
 
         assertThat(read(rows, 0).get("n")).isEqualTo(1030);
         assertAllAgree(50);
-        assertThat(bases).isNotEmpty().allSatisfy((file, time) -> assertThat(file.toFile().lastModified()).isEqualTo(time));
+        assertThat(bases)
+                .isNotEmpty()
+                .allSatisfy(
+                        (file, time) -> assertThat(file.toFile().lastModified()).isEqualTo(time));
     }
 
     @Test
@@ -230,7 +237,8 @@ class StreamBoundsIT {
     }
 
     private void write(int count, IntFunction<RecordWrite> write) {
-        await(rows.writeAsync(IntStream.range(0, count).mapToObj(write).toList(), session)).requireSaved();
+        await(rows.writeAsync(IntStream.range(0, count).mapToObj(write).toList(), session))
+                .requireSaved();
     }
 
     private void putKeys(int keys, byte[] value) {
@@ -265,7 +273,9 @@ class StreamBoundsIT {
     }
 
     private static void awaitTrimmedPast(long position) {
-        Awaitility.await().atMost(PATIENCE).until(() -> await(client.admin().describe(NAME)).getTrim(0) >= position);
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .until(() -> await(client.admin().describe(NAME)).getTrim(0) >= position);
     }
 
     private static List<LocalNode> servers() {
@@ -295,7 +305,8 @@ class StreamBoundsIT {
     }
 
     private static long streamBytes(LocalNode server) {
-        String id = HexFormat.of().toHexDigits(await(client.admin().describe(NAME)).getId());
+        String id =
+                HexFormat.of().toHexDigits(await(client.admin().describe(NAME)).getId());
         return files(server)
                 .filter(file -> file.toString().contains(id))
                 .mapToLong(file -> file.toFile().length())

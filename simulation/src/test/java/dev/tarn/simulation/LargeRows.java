@@ -64,7 +64,8 @@ final class LargeRows {
     }
 
     void awaitWrites() {
-        world.scheduler.await(PATIENCE_MS, () -> Optional.of("writes are unanswered").filter(_ -> unanswered > 0));
+        world.scheduler.await(
+                PATIENCE_MS, () -> Optional.of("writes are unanswered").filter(_ -> unanswered > 0));
     }
 
     /** Heals all, and waits until each replica has what the log gives. Returns how many writes counted. */
@@ -89,7 +90,8 @@ final class LargeRows {
         int counted = 0;
         for (byte[] bytes : world.streams.records(datasetId, 0)) {
             StreamRecord write = parse(bytes);
-            if (!write.hasHeartbeat() && (write.getId().isEmpty() || ids.add(Map.entry(write.getKey(), write.getId())))) {
+            if (!write.hasHeartbeat()
+                    && (write.getId().isEmpty() || ids.add(Map.entry(write.getKey(), write.getId())))) {
                 rows.put(write.getKey(), after(rows.get(write.getKey()), write));
                 counted++;
             }

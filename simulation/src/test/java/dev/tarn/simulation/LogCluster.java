@@ -73,7 +73,8 @@ final class LogCluster {
 
     private void saved(Topic topic, int partition, byte[] value) {
         streams.saved(topic, partition, value);
-        if (topic.kind() != Topic.Kind.STREAM || topic.datasetId() == truth.dataset().getId()) {
+        if (topic.kind() != Topic.Kind.STREAM
+                || topic.datasetId() == truth.dataset().getId()) {
             truth.saved(topic, partition, value, wallClockMs());
         }
     }

@@ -50,6 +50,7 @@ final class StreamAudit {
                         .mapToLong(record -> record.length + OVERHEAD_BYTES)
                         .sum();
         scheduler.check(
-                encoded.size() <= own, () -> "Writes that may cost " + own + " bytes take " + encoded.size() + " in the feed");
+                encoded.size() <= own,
+                () -> "Writes that may cost " + own + " bytes take " + encoded.size() + " in the feed");
     }
 }

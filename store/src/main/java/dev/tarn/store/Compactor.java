@@ -35,7 +35,7 @@ final class Compactor {
         return writtenBytes;
     }
 
-    /** The segments to merge next, or none. Call it holding the table's lock, like the three below. */
+    /** The segments to merge next, or none. Call it holding the table's lock, like the four below. */
     List<Segment> choose(long trim) {
         List<Segment> trimmed = CompactionPolicy.trimmed(table.segments(), trim);
         return trimmed.isEmpty() ? policy.choose(table, this::shortOfRoom) : trimmed;
@@ -43,6 +43,10 @@ final class Compactor {
 
     boolean hasChores() {
         return withoutHints().isPresent() || (snapshots == 0 && !retired.isEmpty());
+    }
+
+    int snapshots() {
+        return snapshots;
     }
 
     void countSnapshots(int change) {

@@ -27,6 +27,8 @@ public final class StreamStore implements AutoCloseable {
     /** Also the most that is allowed. */
     public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
 
+    private static final int MAX_SNAPSHOTS = 4;
+
     private final StreamFiles files;
     private final CompactionPolicy policy;
     private final StreamTable table;
@@ -196,11 +198,16 @@ public final class StreamStore implements AutoCloseable {
 
     /**
      * A store that reads as this one does now, whatever is applied or compacted later. It costs a copy of the index, and
-     * keeps files on the disk until it is closed.
+     * keeps files on the disk until it is closed. Throws OVERLOADED while a few others are open.
      */
     public StreamStore snapshot() {
         synchronized (table) {
             checkWritable();
+            if (compactor.snapshots() >= MAX_SNAPSHOTS) {
+                throw new TarnException(
+                        ErrorCode.OVERLOADED,
+                        "This replica is being verified or exported " + MAX_SNAPSHOTS + " times already");
+            }
             StreamStore snapshot = new StreamStore(files, policy, table.copy(), stored, this);
             compactor.countSnapshots(1);
             return snapshot;

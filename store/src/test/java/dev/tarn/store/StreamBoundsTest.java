@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +85,28 @@ class StreamBoundsTest {
             }
             compactFully(store);
             assertThat(bytesOnDisk()).isEqualTo(store.diskBytes());
+        }
+    }
+
+    @Test
+    void onlyAFewSnapshotsAreOpenAtOnce() {
+        try (StreamStore store = StreamStore.open(dir, 512)) {
+            List<StreamStore> open = Stream.generate(store::snapshot).limit(4).toList();
+            assertFails(ErrorCode.OVERLOADED, store::snapshot);
+            open.forEach(StreamStore::close);
+            store.snapshot().close();
+        }
+    }
+
+    @Test
+    void aDiskThatIsNearlyFullHasEvenALittleGarbageCompacted() {
+        try (StreamStore store = StreamStore.open(dir, 8192)) {
+            IntStream.range(0, 130).forEach(i -> applyPut(store, i % 100, "v".repeat(2000)));
+            CompactionPolicy policy = new CompactionPolicy(8192);
+            assertThat(policy.choose(store.table(), () -> false)).isEmpty();
+            List<Segment> run = policy.choose(store.table(), () -> true);
+            assertThat(run).isNotEmpty();
+            assertThat(run.stream().mapToLong(Segment::liveBytes).sum()).isLessThanOrEqualTo(8192);
         }
     }
 

@@ -74,6 +74,10 @@ public final class CheckpointRows implements AutoCloseable {
         return parts.isEmpty() && entries.isEmpty();
     }
 
+    public long scratchBytes() {
+        return scratch.store().diskBytes();
+    }
+
     /** How many more keys there are with the checkpoint than without. */
     public long addedKeys() {
         return addedKeys;

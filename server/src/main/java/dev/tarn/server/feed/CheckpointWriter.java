@@ -122,6 +122,7 @@ final class CheckpointWriter {
             rows = from;
         }
         List<byte[]> blocks = new ArrayList<>();
+        long scratchBefore = from.scratchBytes();
         boolean more;
         do {
             more = from.step((key, value) -> {
@@ -133,6 +134,9 @@ final class CheckpointWriter {
         } while (more
                 && !from.readsNext()
                 && new Step(blocks, null).bytes() < resources.sizes().bulkChunk());
+        if (from.scratchBytes() > scratchBefore) {
+            replica.host().room().takeForBase(from.scratchBytes() - scratchBefore);
+        }
         if (more) {
             return new Step(blocks, null);
         }

@@ -41,8 +41,10 @@ final class HostedDeltas {
     private volatile ImmutableMap<Long, DeltaStore> open = ImmutableMap.of();
 
     private volatile ImmutableMap<Long, Layers> ready = ImmutableMap.of();
-    /** The jobs' own. */
+    /** The jobs' own, as is the next. */
     private Optional<Set<Long>> sweptFor = Optional.empty();
+    /** By the last step. It is charged before the next, so that a full disk stops no store that has little to fold. */
+    private long grownBytes;
 
     /**
      * @param wanted by push, the most urgent first
@@ -135,7 +137,12 @@ final class HostedDeltas {
             deltas = DeltaStore.open(directory(DIRECTORY).resolve(name(pushId)), stream, beneath, resources.sizes());
             open = with(open, pushId, deltas);
         }
+        if (grownBytes > 0) {
+            replica.host().room().takeForStream(grownBytes);
+        }
+        long bytesBefore = deltas.store().diskBytes();
         deltas.catchUp(Long.MAX_VALUE, dataset);
+        grownBytes = deltas.isCloseBehind() ? 0 : deltas.store().diskBytes() - bytesBefore;
         if (deltas.isCloseBehind()) {
             writer.attach(deltas);
             ready = with(ready, pushId, deltas.layers());

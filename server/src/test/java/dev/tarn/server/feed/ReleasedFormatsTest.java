@@ -3,9 +3,6 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Function;
-import org.apache.avro.generic.GenericRecord;
-import org.junit.jupiter.api.Test;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
@@ -31,7 +28,10 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.avro.generic.GenericRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,7 +80,8 @@ class ReleasedFormatsTest {
         Path stream = home.resolve("stream");
         Files.write(Files.createDirectory(stream.resolve("upgrade.tmp")).resolve("draft.seg"), new byte[9]);
         Files.write(stream.resolve("0000000000000000005-1000000000002.seg"), new byte[9]);
-        Path pushed = home.resolve("base-%016x".formatted(States.currentVersion(dataset).getPushId()));
+        Path pushed = home.resolve(
+                "base-%016x".formatted(States.currentVersion(dataset).getPushId()));
         for (int start = 0; start < 2; start++) {
             try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES);
                     Base base = Base.open(pushed)) {
@@ -92,7 +93,8 @@ class ReleasedFormatsTest {
 
     @Test
     void aStoreThatTookAnExpiryForADeleteIsFetchedAgain() throws IOException {
-        Path stream = dir.resolve("server/replicas/%016x-0/stream".formatted(copyUpdates("expired").getId()));
+        Path stream = dir.resolve("server/replicas/%016x-0/stream"
+                .formatted(copyUpdates("expired").getId()));
         try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES)) {
             assertThat(store.state().position()).isZero();
         }
