@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.Schema.class,
             DatasetCommand.SetQuota.class,
             DatasetCommand.Replicas.class,
+            AcceptLossCommand.class,
             DatasetCommand.Delete.class
         })
 final class DatasetCommand {

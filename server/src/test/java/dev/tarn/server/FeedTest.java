@@ -110,6 +110,34 @@ class FeedTest {
     }
 
     @Test
+    void aDatasetThatIsOnlyPushedAddsNothingToTheLogWhileTheControllersAreThere() {
+        rig.change(dataset -> dataset.setStreamed(false));
+        rig.loop.runFor(2_000);
+        long end = rig.logEnd();
+        rig.loop.runFor(60_000);
+        assertThat(rig.logEnd()).isEqualTo(end);
+        assertThat(rig.replicas()).allMatch(server -> server.read(0, KEY).lagMs() < 1_000);
+        List<CompletableFuture<DigestResult>> digests =
+                rig.replicas().stream().map(server -> server.digest(0, end + 2)).toList();
+        assertThat(digests.stream().map(rig::await).distinct()).hasSize(1);
+
+        rig.controllerUp = false;
+        rig.loop.runFor(20_000);
+        assertThat(rig.replicas()).allMatch(server -> server.replica().getLagMs() <= 2_500);
+    }
+
+    @Test
+    void aReplicaThatMissesTheFirstStreamedWriteSaysSoInItsLag() {
+        rig.change(dataset -> dataset.setStreamed(false));
+        rig.loop.runFor(2_000);
+        rig.replicas().forEach(server -> server.setLogAway(true));
+        rig.change(dataset -> dataset.setStreamed(true));
+        rig.put(KEY, "unseen");
+        rig.loop.runFor(5_000);
+        assertThat(rig.replicas()).allMatch(server -> server.read(0, KEY).lagMs() >= 5_000);
+    }
+
+    @Test
     void aReplicaBehindTheSessionWaitsOrRefuses() {
         long ahead = rig.logEnd() + 1;
         assertThat(rig.await(c.read(0, KEY, ahead + 100, 0)).outcomes()).containsExactly(Outcome.BEHIND);

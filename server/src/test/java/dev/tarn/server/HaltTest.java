@@ -80,6 +80,32 @@ class HaltTest {
     }
 
     @Test
+    void onceALossIsAcceptedReplicasFollowTheLogAsItIsAndKeepTheirBases() throws IOException {
+        long lost = rig.put(STREAMED, "lost");
+        rig.loop.runFor(100);
+        rig.memory.truncate(Rig.STREAM, 0, lost);
+        rig.loop.runFor(10_000);
+        assertThat(rig.replicas()).allMatch(server -> server.replica().getLogLost());
+        Path witness = witness("102/");
+        b.stop();
+
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        b.start();
+        rig.loop.runFor(10_000);
+        for (TestServer server : rig.replicas()) {
+            assertThat(server.text(2, STREAMED)).isEqualTo("streamed");
+            assertThat(server.read(2, STREAMED).lagMs()).isLessThan(2_000);
+        }
+        assertThat(witness).exists();
+
+        lost = rig.put(STREAMED, "lost again");
+        rig.loop.runFor(100);
+        rig.memory.truncate(Rig.STREAM, 0, lost);
+        rig.loop.runFor(10_000);
+        assertThat(rig.replicas()).allMatch(server -> "lost again".equals(server.text(2, STREAMED)));
+    }
+
+    @Test
     void aDatasetThatTheStateMerelyLacksKeepsItsFiles() throws IOException {
         TestServer c = rig.server("c");
         c.stop();

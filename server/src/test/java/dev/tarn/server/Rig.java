@@ -86,6 +86,7 @@ final class Rig implements AutoCloseable {
                 "d",
                 Dataset.newBuilder()
                         .setId(DATASET)
+                        .setStreamed(true)
                         .setSpec(spec.setName("d").setPartitions(2))
                         .addAllTrim(both(0))
                         .addVersions(Version.newBuilder().addAllCut(both(0)).addAllMinPosition(both(0)))

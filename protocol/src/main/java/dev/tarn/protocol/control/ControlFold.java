@@ -116,6 +116,7 @@ public final class ControlFold {
                 dataset.setStreamed(true).setTakesIds(true);
             }
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
+            case ACCEPT_LOSS -> DatasetRules.acceptLoss(state, dataset);
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());

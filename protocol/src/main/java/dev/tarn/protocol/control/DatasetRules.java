@@ -5,6 +5,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.RegionPlacement;
@@ -136,6 +137,15 @@ final class DatasetRules {
     static void setReplicas(Dataset.Builder dataset, int replicas) {
         checkReplicas(replicas);
         dataset.getSpecBuilder().setReplicas(replicas);
+    }
+
+    static void acceptLoss(ClusterState.Builder state, Dataset.Builder dataset) {
+        States.requireUpgraded(state, "Accepting a loss");
+        if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+            throw Rejections.conflict("The stream's topic is gone, so no replica could be rebuilt from it. Export "
+                    + dataset.getSpec().getName() + ", and make it anew");
+        }
+        dataset.setLossesAccepted(dataset.getLossesAccepted() + 1);
     }
 
     private static void checkReplicas(int replicas) {

@@ -61,6 +61,7 @@ final class Preconditions {
                     case REMOVE_SERVER -> "server " + command.getRemoveServer();
                     case SET_MEMBERS -> "the members";
                     case SET_QUOTA -> "the quota of " + command.getDataset();
+                    case ACCEPT_LOSS -> "the losses of " + command.getDataset();
                     case SET_REPLICAS -> "the replicas of " + command.getDataset();
                     case ROLL_BACK_FROM -> "the version of " + command.getDataset();
                     default -> null;

@@ -67,8 +67,8 @@ final class HostedReplica {
     }
 
     private void openStream(boolean anew, Runnable then) {
-        Supplier<Optional<String>> job = () -> {
-            Optional<String> noted = host.disk().notedHalt(id);
+        Supplier<Optional<Halt>> job = () -> {
+            Optional<Halt> noted = host.disk().haltInForce(id, dataset);
             if (anew && noted.isEmpty()) {
                 host.disk().discard(host.disk().streamDir(id));
             }
@@ -82,7 +82,7 @@ final class HostedReplica {
                 failure -> notOpened(failure, anew, then));
     }
 
-    private void opened(Optional<String> notedHalt, Runnable then) {
+    private void opened(Optional<Halt> notedHalt, Runnable then) {
         Replica view = new Replica(
                 id,
                 Preconditions.checkNotNull(store),
@@ -91,7 +91,7 @@ final class HostedReplica {
         open = stream;
         owner.publishSoon();
         then.run();
-        notedHalt.ifPresent(cause -> halt(new Halt(cause, true)));
+        notedHalt.ifPresent(this::halt);
         if (state instanceof Halted(Halt halt)) {
             stopFeeding(halt);
         } else {
@@ -134,7 +134,7 @@ final class HostedReplica {
             HostedStream stream = open;
             if (stream != null) {
                 if (latest.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
-                    halt(Halt.logLost(latest.getLogFault().getMessage()));
+                    halt(Halt.logLost(latest, latest.getLogFault().getMessage()));
                 }
                 bases.update(latest);
                 stream.trim(this);
@@ -165,7 +165,7 @@ final class HostedReplica {
         HostedStream stream = open;
         if (stream != null) {
             stream.feeding.stop();
-            if (halt.logLost() && stream.position() > 0) {
+            if (halt.logLost() && !blank()) {
                 // There is nothing left to catch up with.
                 stream.view.markCaughtUp();
             }
@@ -175,8 +175,8 @@ final class HostedReplica {
 
     private void noteOnDisk(Halt halt) {
         life.when(
-                life.run(host.resources().live().work(), () -> host.disk().noteHalt(id, halt.cause())),
-                done -> {},
+                life.run(host.resources().live().work(), () -> host.disk().noteHalt(id, halt)),
+                done -> owner.restartIfAccepted(this),
                 failure -> life.after(RETRY_MS, () -> noteOnDisk(halt)));
     }
 
@@ -257,6 +257,22 @@ final class HostedReplica {
     void freshOnceAt(long position, long asOfMs) {
         requireOpen().freshOnceAt(position, asOfMs);
         advanced();
+    }
+
+    /** A writer marks a dataset as streamed before its first write. Until then the control state vouches for all. */
+    void controlFreshAsOf(long asOfMs) {
+        HostedStream stream = open;
+        if (stream != null && !dataset.getStreamed() && !halted()) {
+            stream.view.freshness().advanceTo(asOfMs);
+            if (!stream.view.caughtUp()) {
+                life.guard(this::advanced);
+            }
+        }
+    }
+
+    /** Whether it has none of a stream that exists, and so couldn't tell an absent key from one that it lacks. */
+    boolean blank() {
+        return position() == 0 && dataset.getStreamed();
     }
 
     void caughtUpWithoutLog() {

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 final class LogReader {
     static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
+    /** One beat before the replica would count as stale. */
+    private static final long CONTROL_AWAY_MS = Timing.STALE_MS - HEARTBEAT_MS;
+
     private static final long READ_AHEAD_CHUNKS = 4;
     private static final long RECORD_OVERHEAD_BYTES = 64;
 
@@ -77,11 +80,15 @@ final class LogReader {
         // On the same tick for all of this server's partitions, so that they travel in one request.
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
         Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
+        if (!needsHeartbeat()) {
+            next.run();
+            return;
+        }
         activity.when(
                 host.resources().log().append(topic, replica.id().partition(), StreamRecords.HEARTBEAT.toByteArray()),
                 offset -> {
                     if (offset < held) {
-                        replica.halt(Halt.logLost("it took a new record at offset " + offset
+                        replica.halt(Halt.logLost(replica.dataset(), "it took a new record at offset " + offset
                                 + ", though this replica has applied it up to " + held));
                         return;
                     }
@@ -98,6 +105,13 @@ final class LogReader {
                     next.run();
                     logFailed("can't append to the log, so its lag grows", failure);
                 });
+    }
+
+    /** A dataset that is only pushed does without, except while the controllers are away or a digest awaits a position. */
+    private boolean needsHeartbeat() {
+        return replica.dataset().getStreamed()
+                || replica.lagMs() > CONTROL_AWAY_MS
+                || replica.writer().holding();
     }
 
     /** Each batch is dated as it arrives, so that one wait for the control state settles all that came before it. */
@@ -135,7 +149,7 @@ final class LogReader {
 
     private void logFailed(String what, TarnException failure) {
         if (failure.code() == ErrorCode.CORRUPT) {
-            replica.halt(Halt.logLost(failure.getMessage()));
+            replica.halt(Halt.logLost(replica.dataset(), failure.getMessage()));
         } else {
             replica.warn(what, failure.getMessage());
         }

@@ -45,6 +45,7 @@ public final class Replicas {
     /** Why the catalog lacks the latest state, if it does. */
     private String unpublished = "";
 
+    private long confirmedMs = Freshness.NEVER;
     private boolean publishDue;
     private boolean controlKnown;
 
@@ -63,15 +64,25 @@ public final class Replicas {
         }
         Map<String, Dataset> latest = host.state().get().getDatasetsMap();
         if (!latest.equals(datasets)) {
-            reconcile(latest);
+            // Until that has succeeded, the catalog must not pass for current.
+            unpublished = "It has not applied the control state";
+            activity.guard(() -> reconcile(latest));
         }
-        if (unpublished.isEmpty()) {
-            host.catalog().confirmCurrent(control.asOfMs());
+        if (unpublished.isEmpty() && control.known()) {
+            confirmCurrent(control.asOfMs());
         }
         controlKnown = control.known();
         // A state that a stale peer has handed on may be older than this disk.
         if (control.asOfMs() >= startedMs) {
             sweeper.start();
+        }
+    }
+
+    private void confirmCurrent(long asOfMs) {
+        host.catalog().confirmCurrent(asOfMs);
+        if (asOfMs > confirmedMs) {
+            confirmedMs = asOfMs;
+            hosted.values().forEach(replica -> replica.controlFreshAsOf(asOfMs));
         }
     }
 
@@ -92,6 +103,8 @@ public final class Replicas {
         for (HostedReplica replica : List.copyOf(hosted.values())) {
             if (!assigned.containsKey(replica.id())) {
                 drop(replica);
+            } else {
+                restartIfAccepted(replica);
             }
         }
         if (!latest.keySet().containsAll(before.keySet())) {
@@ -136,6 +149,14 @@ public final class Replicas {
                 host.onNews().run();
             }
         });
+    }
+
+    /** A halt lasts as long as its replica, so a new one takes its place. That finds the note, and acts on it. */
+    void restartIfAccepted(HostedReplica replica) {
+        if (replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.acceptedIn(replica.dataset())) {
+            LOG.warn("{} gives up what the log has lost, as an operator has asked", replica);
+            drop(replica);
+        }
     }
 
     private void drop(HostedReplica replica) {

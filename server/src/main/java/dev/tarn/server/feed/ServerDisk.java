@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.proto.Dataset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -44,7 +45,7 @@ public final class ServerDisk implements AutoCloseable {
     private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
     private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
     private static final String ORIGIN = "origin.";
-    private static final String HALTED = "halted";
+    private static final Pattern HALT_FILE = Pattern.compile("halted-[1-9][0-9]{0,8}");
 
     private final Path dir;
     private final FileChannel lock;
@@ -207,27 +208,42 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    void noteHalt(ReplicaId id, String cause) {
-        Path file = replicaDir(id).resolve(HALTED);
+    /** The file's name numbers the loss, and its text gives the cause. */
+    void noteHalt(ReplicaId id, Halt halt) {
+        Path file = replicaDir(id).resolve("halted-" + halt.loss());
         try {
             if (!Files.exists(file)) {
-                replace(file, (cause + "\n").getBytes(UTF_8));
+                replace(file, (halt.cause() + "\n").getBytes(UTF_8));
             }
         } catch (IOException e) {
             throw failure("write", file, e);
         }
     }
 
-    /** Why the replica halted in an earlier run, if it did. */
-    Optional<String> notedHalt(ReplicaId id) {
-        Path file = replicaDir(id).resolve(HALTED);
+    /** The halt that is noted for a replica. One whose loss has been accepted is deleted, after its stream store. */
+    Optional<Halt> haltInForce(ReplicaId id, Dataset dataset) {
         try {
-            return Files.exists(file)
-                    ? Optional.of(new String(Files.readAllBytes(file), UTF_8).strip())
-                    : Optional.empty();
+            for (Path file : haltsIn(Files.createDirectories(replicaDir(id)))) {
+                String name = file.getFileName().toString();
+                Halt halt = new Halt(
+                        new String(Files.readAllBytes(file), UTF_8).strip(),
+                        Integer.parseInt(name.substring(name.indexOf('-') + 1)));
+                if (!halt.acceptedIn(dataset)) {
+                    return Optional.of(halt);
+                }
+                discard(streamDir(id));
+                Files.delete(file);
+            }
+            return Optional.empty();
         } catch (IOException e) {
-            throw failure("read", file, e);
+            throw failure("use", replicaDir(id), e);
         }
+    }
+
+    private static List<Path> haltsIn(Path replica) throws IOException {
+        return children(replica).stream()
+                .filter(file -> HALT_FILE.matcher(file.getFileName().toString()).matches())
+                .toList();
     }
 
     void discard(Path store) {
@@ -257,7 +273,7 @@ public final class ServerDisk implements AutoCloseable {
                 if (name.matches() && Files.isDirectory(replica)) {
                     ReplicaId id = new ReplicaId(
                             HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2)));
-                    found.add(new Stored(id, pushesIn(replica), Files.exists(replica.resolve(HALTED))));
+                    found.add(new Stored(id, pushesIn(replica), !haltsIn(replica).isEmpty()));
                 }
             }
         } catch (IOException e) {

@@ -65,7 +65,7 @@ final class StreamPuller {
 
     /** No peer has more. If the log is gone for good, nothing ever will, and these files are all that is left. */
     private void catchUpWithoutLog(SourceRule rule) {
-        if (host.logLost().get().isPresent() && replica.position() > 0) {
+        if (host.logLost().get().isPresent() && !replica.blank()) {
             replica.caughtUpWithoutLog();
             return;
         }
