@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
@@ -22,7 +23,6 @@ import dev.tarn.push.TaskWriter;
 import dev.tarn.server.ServerNode;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
-import com.google.common.collect.Streams;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -45,6 +45,9 @@ import org.junit.jupiter.api.Test;
 /** Real servers, one in each region, whose disks are small, full, damaged or mixed up. */
 class ServerDiskIT {
     private static final long DISK_BYTES = 96 << 20;
+    /** With a heap that is larger, a sixteenth of this is left for indexes. */
+    private static final long MEMORY_BYTES = 128 << 20;
+
     private static final int KEYS = 100;
     private static final int LARGE_BYTES = 100_000;
 
@@ -55,7 +58,12 @@ class ServerDiskIT {
     @BeforeAll
     static void start() {
         cluster = TestCluster.create(1);
-        NodeOptions small = new NodeOptions(List.of(), List.of("env", ServerNode.DISK_VARIABLE + "=" + DISK_BYTES));
+        NodeOptions small = new NodeOptions(
+                List.of(),
+                List.of(
+                        "env",
+                        ServerNode.DISK_VARIABLE + "=" + DISK_BYTES,
+                        ServerNode.MEMORY_VARIABLE + "=" + MEMORY_BYTES));
         servers().forEach(server -> server.setOptions(small));
         cluster.local().up();
         client = TarnClient.connect(cluster.config(), "east");
@@ -76,13 +84,16 @@ class ServerDiskIT {
         RawDataset growing = client.raw("growing");
         int saved = 0;
         WriteResult result;
-        while ((result = growing.writeAsync(List.of(Write.put(key(saved), large(saved)))).join()).saved()) {
+        while ((result = growing.writeAsync(List.of(Write.put(key(saved), large(saved))))
+                        .join())
+                .saved()) {
             assertThat(++saved).isLessThan((int) (DISK_BYTES / LARGE_BYTES));
         }
         assertThat(result.outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
         assertThatThrownBy(result::requireSaved).hasMessageContaining("outgrown the servers' disk");
         assertThat(cluster.run("status", "growing").stdout()).contains("takes no writes");
-        assertThat(metric(node("east-controller-1"), "tarn_controller_datasets_outgrown")).isOne();
+        assertThat(metric(node("east-controller-1"), "tarn_controller_datasets_outgrown"))
+                .isOne();
 
         int last = saved - 1;
         soon().untilAsserted(() -> assertThat(read(west, "growing", last)).isEqualTo(large(last)));
@@ -93,13 +104,57 @@ class ServerDiskIT {
     }
 
     @Test
+    void aDatasetWithMoreKeysThanItsServersHaveMemoryForIsRefused() {
+        Dataset dataset = create("many", 4);
+        int batch = 2_000;
+        int saved = 0;
+        WriteResult result;
+        while ((result = writeKeys("many", saved, batch)).saved()) {
+            saved += batch;
+            assertThat(saved).isLessThan(2_000_000);
+        }
+        assertThatThrownBy(result::requireSaved).hasMessageContaining("outgrown the servers' memory");
+
+        int last = saved - 1;
+        soon().untilAsserted(() -> assertThat(read(west, "many", last)).isEqualTo(key(last)));
+        assertBystanderGoesOn("beside many keys");
+        assertThat(cluster.run("verify", "many").stdout()).contains("agree on " + saved + " keys");
+        delete(dataset);
+    }
+
+    private static WriteResult writeKeys(String dataset, int first, int count) {
+        List<Write> writes = IntStream.range(first, first + count)
+                .mapToObj(i -> Write.put(key(i), key(i)))
+                .toList();
+        return client.raw(dataset).writeAsync(writes).join();
+    }
+
+    @Test
+    void aServerWhoseDiskWasFullForAMomentTakesABacklogLargerThanItsDisk() throws IOException {
+        Dataset dataset = create("churn", 1);
+        client.raw("churn").put(key(0), key(0));
+        Path filler = fill(node("west-server-1"));
+        soon().until(() -> state("west").equals("full"));
+        for (int round = 0; round < 120; round++) {
+            byte[] value = large(round);
+            client.raw("churn")
+                    .write(IntStream.range(0, 10)
+                            .mapToObj(i -> Write.put(key(i), value))
+                            .toList());
+        }
+        Files.delete(filler);
+        soon().until(() -> cluster.run("verify", "churn").stdout().contains("3 replicas agree on 10 keys"));
+        soon().until(() -> state("west").equals("healthy"));
+        assertThat(read(west, "churn", 9)).isEqualTo(large(119));
+        delete(dataset);
+    }
+
+    @Test
     void aRegionWhoseDisksAreFullHoldsUpNothingAndCatchesUp() throws IOException {
         Dataset dataset = create("nightly", 2);
         push("nightly", "monday");
-        Path filler = dir(node("west-server-1")).resolve("filler");
-        try (RandomAccessFile file = new RandomAccessFile(filler.toFile(), "rw")) {
-            file.setLength(DISK_BYTES);
-        }
+        client.raw("nightly").put(key(0), bytes("early"));
+        Path filler = fill(node("west-server-1"));
         soon().until(() -> state("west").equals("full"));
 
         push("nightly", "tuesday");
@@ -107,7 +162,8 @@ class ServerDiskIT {
         soon().untilAsserted(() -> assertThat(read(west, "nightly", 0)).isEqualTo(bytes("streamed")));
         assertThat(read(west, "nightly", 1)).isEqualTo(bytes("tuesday"));
         assertBystanderGoesOn("beside a full region");
-        soon().until(() -> troubles().stream().anyMatch(trouble -> trouble.path("cause").asText().contains("disk is full")));
+        soon().until(() -> troubles().stream()
+                .anyMatch(trouble -> trouble.path("cause").asText().contains("disk is full")));
 
         Files.delete(filler);
         soon().until(() -> state("west").equals("healthy") && troubles().isEmpty());
@@ -126,7 +182,8 @@ class ServerDiskIT {
                 })
                 .hasMessageContaining("have no room for it");
         soon().until(() -> files(dataset).noneMatch(file -> file.endsWith("blocks")));
-        soon().until(() -> Stream.of("east", "central", "west").allMatch(name -> state(name).equals("healthy")));
+        soon().until(() -> Stream.of("east", "central", "west")
+                .allMatch(name -> state(name).equals("healthy")));
         assertBystanderGoesOn("after a large push");
         delete(dataset);
     }
@@ -139,10 +196,14 @@ class ServerDiskIT {
         swapBases(server, dataset);
 
         soon().until(server::isReady);
-        soon().until(() -> troubles().stream().filter(trouble -> trouble.path("halted").asBoolean()).count() == 2);
+        soon().until(() -> troubles().stream()
+                        .filter(trouble -> trouble.path("halted").asBoolean())
+                        .count()
+                == 2);
         assertThat(cluster.run("status").stdout()).contains("west-server-1", "holds the files of");
         assertThat(metric(server, "tarn_server_replicas_halted")).isEqualTo(2);
-        IntStream.range(0, KEYS).forEach(i -> assertThat(read(west, "swapped", i)).isEqualTo(bytes("right")));
+        IntStream.range(0, KEYS)
+                .forEach(i -> assertThat(read(west, "swapped", i)).isEqualTo(bytes("right")));
         assertBystanderGoesOn("beside a halted dataset");
         CommandResult verify = cluster.run("verify", "swapped");
         assertThat(verify.exitCode()).isOne();
@@ -159,13 +220,15 @@ class ServerDiskIT {
         push("damaged", "sound");
         LocalNode server = node("west-server-1");
         Path blocks = blocksOn(server, dataset).getFirst();
-        Path witness = Files.createFile(blocks.resolveSibling("../stream/witness").normalize());
+        Path witness =
+                Files.createFile(blocks.resolveSibling("../stream/witness").normalize());
         int at = Files.readString(blocks, ISO_8859_1).indexOf("sound");
         try (RandomAccessFile file = new RandomAccessFile(blocks.toFile(), "rw")) {
             file.seek(at);
             file.write('r');
         }
-        IntStream.range(0, KEYS).forEach(i -> assertThat(read(west, "damaged", i)).isEqualTo(bytes("sound")));
+        IntStream.range(0, KEYS)
+                .forEach(i -> assertThat(read(west, "damaged", i)).isEqualTo(bytes("sound")));
 
         soon().until(() -> !Files.readString(blocks, ISO_8859_1).contains("round"));
         soon().until(() -> cluster.run("verify", "damaged").stdout().contains("3 replicas agree"));
@@ -199,9 +262,18 @@ class ServerDiskIT {
         }
     }
 
+    private static Path fill(LocalNode server) throws IOException {
+        Path filler = dir(server).resolve("filler");
+        try (RandomAccessFile file = new RandomAccessFile(filler.toFile(), "rw")) {
+            file.setLength(DISK_BYTES);
+        }
+        return filler;
+    }
+
     private static void swapBases(LocalNode server, Dataset dataset) throws IOException {
         cluster.local().stop(List.of(server));
-        List<Path> bases = blocksOn(server, dataset).stream().map(Path::getParent).toList();
+        List<Path> bases =
+                blocksOn(server, dataset).stream().map(Path::getParent).toList();
         Path aside = Files.move(bases.get(0), dir(server).resolve("aside"));
         Files.move(bases.get(1), bases.get(0));
         Files.move(aside, bases.get(1));
@@ -215,7 +287,12 @@ class ServerDiskIT {
 
     private static Dataset create(String name, int partitions) {
         return await(client.admin()
-                .createDataset(DatasetSpec.newBuilder().setName(name).setPartitions(partitions).build(), null));
+                .createDataset(
+                        DatasetSpec.newBuilder()
+                                .setName(name)
+                                .setPartitions(partitions)
+                                .build(),
+                        null));
     }
 
     private static void delete(Dataset dataset) {
@@ -287,8 +364,7 @@ class ServerDiskIT {
     }
 
     private static Stream<Path> walk(Path top) {
-        return Streams.stream(
-                        com.google.common.io.Files.fileTraverser().depthFirstPreOrder(top.toFile()))
+        return Streams.stream(com.google.common.io.Files.fileTraverser().depthFirstPreOrder(top.toFile()))
                 .map(File::toPath);
     }
 

@@ -66,6 +66,29 @@ class HaltTest {
     }
 
     @Test
+    void aFollowerHaltsRatherThanContinueAnotherHistoryFromItsOffset() throws IOException {
+        long lost = rig.put(STREAMED, "lost");
+        rig.loop.runFor(100);
+        rig.replicas().forEach(TestServer::stop);
+        rig.memory.truncate(Rig.STREAM, 0, lost);
+        TestServer leader = rig.server("a");
+        leader.wipe();
+        for (int i = 0; i < 5; i++) {
+            rig.put(PUSHED, "of another history");
+        }
+        leader.start();
+        rig.awaitServing("a");
+
+        b.setLogAway(true);
+        b.start();
+        rig.loop.runFor(5_000);
+        assertThat(b.replica().getTrouble()).contains("another history");
+        assertThat(b.text(2, STREAMED)).isEqualTo("lost");
+        assertThat(b.text(2, PUSHED)).isEqualTo("push " + 0x102);
+        assertThat(b.read(2, PUSHED).lagMs()).isGreaterThanOrEqualTo(5_000);
+    }
+
+    @Test
     void aReplicaThatHoldsLostRecordsIsNotDeletedForAMove() throws IOException {
         rig.memory.truncate(Rig.STREAM, 0, b.replica().getPosition() - 3);
         rig.loop.runUntil(10_000, () -> b.replica().getLogLost());

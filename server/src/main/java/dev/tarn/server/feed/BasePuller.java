@@ -195,7 +195,8 @@ final class BasePuller {
     }
 
     private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed) {
-        return replica.change(by, host.resources().bulk().work(), () -> {
+        return replica.jobs()
+                .change(by, host.resources().bulk().work(), () -> {
                     host.room().takeForBase(feed.getSerializedSize());
                     return base.append(from, feed);
                 })

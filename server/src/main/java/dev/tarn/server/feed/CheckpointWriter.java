@@ -73,7 +73,7 @@ final class CheckpointWriter {
                         Budget.Use.PUSH,
                         replica.id().datasetId(),
                         PATIENCE_MS,
-                        () -> target.start(() -> replica.use(activity, resources.slowWork(), this::nextBlocks))
+                        () -> target.start(() -> replica.jobs().use(activity, resources.slowWork(), this::nextBlocks))
                                 .thenCompose(this::append),
                         Step::bytes)
                 .whenCompleteAsync(this::stepped, resources.loop());

@@ -51,7 +51,8 @@ final class Digester {
         writer.hold(position);
         replica.waiters()
                 .until(() -> replica.position() >= position, WAIT_MS)
-                .thenCompose(reached -> replica.use(activity, resources.bulk().work(), () -> snapshot(version)))
+                .thenCompose(
+                        reached -> replica.jobs().use(activity, resources.bulk().work(), () -> snapshot(version)))
                 .whenComplete((rows, failure) -> {
                     writer.release(position);
                     if (failure == null) {
@@ -77,7 +78,8 @@ final class Digester {
     }
 
     private void step(RowCursor rows) {
-        replica.use(activity, resources.slowWork(), () -> addSome(rows))
+        replica.jobs()
+                .use(activity, resources.slowWork(), () -> addSome(rows))
                 .whenComplete((more, failure) -> stepped(rows, more, failure));
     }
 

@@ -86,7 +86,8 @@ public final class FeedServer {
         if (from >= replica.position()) {
             return CompletableFuture.completedFuture(reply(standing(replica, arrivedMs)));
         }
-        return replica.use(replica.activity(), executor, () -> replica.stream().readFeed(from, maxBytes))
+        return replica.jobs()
+                .use(replica.activity(), executor, () -> replica.stream().readFeed(from, maxBytes))
                 .thenApply(chunk -> withChunk(standing(replica, arrivedMs), chunk));
     }
 
@@ -122,10 +123,11 @@ public final class FeedServer {
                 fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
                 fetch.getDatasetId(),
                 Timing.BULK_PATIENCE_MS,
-                () -> replica.use(
-                        hosted.activity(),
-                        resources.bulk().work(),
-                        () -> reply(base.read(from, resources.sizes().bulkChunk()))),
+                () -> replica.jobs()
+                        .use(
+                                hosted.activity(),
+                                resources.bulk().work(),
+                                () -> reply(base.read(from, resources.sizes().bulkChunk()))),
                 Reply::getSerializedSize);
     }
 
@@ -137,7 +139,8 @@ public final class FeedServer {
         }
         BaseCoding.Builder reply =
                 BaseCoding.newBuilder().setSchemas(replica.dataset().getSchemasCount());
-        return replica.use(replica.activity(), resources.live().work(), version::coding)
+        return replica.jobs()
+                .use(replica.activity(), resources.live().work(), version::coding)
                 .thenApply(coding -> {
                     coding.dictionary().ifPresent(reply::setDictionary);
                     return Reply.newBuilder().setBaseCoding(reply).build();

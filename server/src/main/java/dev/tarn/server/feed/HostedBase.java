@@ -63,7 +63,7 @@ final class HostedBase {
     private void open(boolean anew) {
         long pushId = push.getId();
         activity.when(
-                replica.change(activity, host.resources().bulk().work(), () -> {
+                replica.jobs().change(activity, host.resources().bulk().work(), () -> {
                     if (anew) {
                         host.disk().discard(dir);
                     }
@@ -114,7 +114,7 @@ final class HostedBase {
         stage = Stage.SEALING;
         leave();
         activity.when(
-                replica.change(activity, slowWork, () -> seal(base, manifest, partition)),
+                replica.jobs().change(activity, slowWork, () -> seal(base, manifest, partition)),
                 rejection -> rejection.ifPresentOrElse(this::reject, this::becomeWhole),
                 this::notSealed);
     }
@@ -123,7 +123,7 @@ final class HostedBase {
         if (!syncing && base.needsSync()) {
             syncing = true;
             activity.when(
-                    replica.use(activity, slowWork, () -> {
+                    replica.jobs().use(activity, slowWork, () -> {
                         base.sync();
                         return true;
                     }),
@@ -196,7 +196,7 @@ final class HostedBase {
         syncing = false;
         replica.basesChanged();
         CompletableFuture<Boolean> closed = close();
-        if (replica.mayRebuild("a base", cause)) {
+        if (replica.jobs().mayRebuild("a base", cause)) {
             replica.life().when(closed, done -> startAnew(), failure -> startAnew());
         }
     }

@@ -94,7 +94,7 @@ final class HostedDeltas {
         Goal aim = goal;
         Map<Long, Layers> readyBefore = ready;
         activity.when(
-                replica.change(activity, resources.slowWork(), () -> step(aim, replica.dataset())),
+                replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset())),
                 stepped -> {
                     working = false;
                     if (stepped || !aim.equals(goal)) {
@@ -136,6 +136,9 @@ final class HostedDeltas {
         if (deltas == null) {
             deltas = DeltaStore.open(directory(DIRECTORY).resolve(name(pushId)), stream, beneath, resources.sizes());
             open = with(open, pushId, deltas);
+        } else {
+            // A first step is free, so that a store which is up to date opens on a full disk too.
+            replica.host().room().takeForStream(resources.sizes().bulkChunk());
         }
         if (grownBytes > 0) {
             replica.host().room().takeForStream(grownBytes);

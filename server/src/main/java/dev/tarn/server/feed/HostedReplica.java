@@ -16,14 +16,10 @@ import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
-import dev.tarn.store.Base;
-import dev.tarn.store.DamagedBaseException;
-import dev.tarn.store.Lookup;
 import dev.tarn.store.StreamStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +41,7 @@ final class HostedReplica {
     private final Waiters waiters;
     private final Troubles troubles;
     private final Bases bases = new Bases(this);
+    private final ReplicaJobs jobs = new ReplicaJobs(this);
     private volatile Dataset dataset;
     private ReplicaState state = new Opening();
     /** Null while it is opening, and if it has halted without one. */
@@ -86,7 +83,7 @@ final class HostedReplica {
         Replica view = new Replica(
                 id,
                 Preconditions.checkNotNull(store),
-                damage -> host.resources().loop().execute(() -> life.guard(() -> damaged(damage))));
+                damage -> host.resources().loop().execute(() -> life.guard(() -> jobs.damaged(damage))));
         HostedStream stream = new HostedStream(this, view, life.child());
         open = stream;
         owner.publishSoon();
@@ -105,7 +102,7 @@ final class HostedReplica {
 
     private void notOpened(TarnException failure, boolean anew, Runnable then) {
         if (failure.code() == ErrorCode.CORRUPT && !anew) {
-            if (mayRebuild("its stream store", failure.getMessage())) {
+            if (jobs.mayRebuild("its stream store", failure.getMessage())) {
                 openStream(true, then);
             }
         } else if (Replicas.mustBeLeftAlone(failure) || failure.code() == ErrorCode.CORRUPT) {
@@ -195,30 +192,9 @@ final class HostedReplica {
         halt(Halt.because("It failed unexpectedly: " + cause));
     }
 
-    private void damaged(Replica.Damage damage) {
-        Base base = damage.base();
-        String cause = damage.cause();
-        HostedStream stream = open;
-        if (base != null) {
-            bases.all().stream()
-                    .filter(hosted -> hosted.store().filter(base::equals).isPresent())
-                    .forEach(hosted -> hosted.damaged(cause));
-        } else if (stream != null && stream.view.equals(damage.replica()) && mayRebuild("its stream store", cause)) {
-            reopenStream(stream, true, () -> {});
-        }
-        advanced();
-    }
-
-    /** Takes note of damage. A halted replica could fetch nothing in the place of what it deleted. */
-    boolean mayRebuild(String what, String cause) {
-        host.count(Count.CORRUPT_REPLICAS, 1);
-        LOG.warn(
-                "{} has found damage in {}, which {}: {}",
-                this,
-                what,
-                halted() ? "it keeps" : "is copied again",
-                cause);
-        return !halted();
+    /** Deletes its stream store, and makes another. */
+    void rebuildStream(HostedStream damaged) {
+        reopenStream(damaged, true, () -> {});
     }
 
     private void reopenStream(HostedStream stream, boolean anew, Runnable then) {
@@ -280,42 +256,8 @@ final class HostedReplica {
         advanced();
     }
 
-    /** Runs a job that may change one of its stores, and then tells all who wait for that. */
-    <T> CompletableFuture<T> change(Activity by, Executor executor, Supplier<T> job) {
-        return use(by, executor, job).whenComplete((result, failure) -> {
-            if (failure == null) {
-                life.guard(this::advanced);
-            } else if (TarnException.from(failure).code() == ErrorCode.INTERNAL) {
-                by.crash(TarnException.from(failure));
-            }
-        });
-    }
-
-    /** Runs a job on its files. A store that proves damaged is replaced. */
-    <T> CompletableFuture<T> use(Activity by, Executor executor, Supplier<T> job) {
-        return by.call(FairExecutor.shareOf(executor, id.datasetId()), job).whenComplete((result, failure) -> {
-            if (failure != null && !by.stopped()) {
-                jobFailed(TarnException.from(failure));
-            }
-        });
-    }
-
-    private void jobFailed(TarnException cause) {
-        if (cause instanceof DamagedBaseException damage) {
-            bases.all().stream()
-                    .filter(base -> base.dir().equals(damage.directory()))
-                    .forEach(base -> base.damaged(cause.getMessage()));
-        } else if (cause instanceof Lookup.Failed failed && failed.damagedBase() != null) {
-            Base base = failed.damagedBase();
-            openView().ifPresent(view -> view.reportDamage(base, cause.getMessage()));
-        } else if (cause.code() == ErrorCode.CORRUPT) {
-            openView().ifPresent(view -> view.reportCorrupt(cause.getMessage()));
-        } else {
-            warn("can't use its files", cause.getMessage());
-        }
-    }
-
-    private void advanced() {
+    /** Tells all who wait for it that its stores may have moved on. */
+    void advanced() {
         hostedStream().ifPresent(stream -> stream.advanced(host.nowMs()));
         waiters.wake();
         host.catalog().changed();
@@ -430,6 +372,10 @@ final class HostedReplica {
 
     Activity life() {
         return life;
+    }
+
+    ReplicaJobs jobs() {
+        return jobs;
     }
 
     Bases bases() {

@@ -99,7 +99,7 @@ final class HostedStream {
             trim(replica);
         };
         feeding.when(
-                replica.change(feeding, replica.host().resources().live().work(), () -> {
+                replica.jobs().change(feeding, replica.host().resources().live().work(), () -> {
                     writer.trim(mark);
                     return true;
                 }),

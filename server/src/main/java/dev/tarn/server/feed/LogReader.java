@@ -88,8 +88,10 @@ final class LogReader {
                 host.resources().log().append(topic, replica.id().partition(), StreamRecords.HEARTBEAT.toByteArray()),
                 offset -> {
                     if (offset < held) {
-                        replica.halt(Halt.logLost(replica.dataset(), "it took a new record at offset " + offset
-                                + ", though this replica has applied it up to " + held));
+                        replica.halt(Halt.logLost(
+                                replica.dataset(),
+                                "it took a new record at offset " + offset
+                                        + ", though this replica has applied it up to " + held));
                         return;
                     }
                     host.count(Count.HEARTBEATS_SAVED, 1);
@@ -174,7 +176,7 @@ final class LogReader {
         Lane lane = replica.view().caughtUp()
                 ? host.resources().live()
                 : host.resources().bulk();
-        return replica.change(activity, lane.work(), job);
+        return replica.jobs().change(activity, lane.work(), job);
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {

@@ -100,7 +100,7 @@ final class PeerReader {
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
-        return replica.change(activity, lane.work(), () -> {
+        return replica.jobs().change(activity, lane.work(), () -> {
             host.room().takeForStream(answer.feed().getChunk().size());
             return new Step(answer, replica.writer().write(parse(answer)));
         });
@@ -143,7 +143,8 @@ final class PeerReader {
             activity.after(RETRY_MS, this::next);
         } else if (failure.code() == ErrorCode.CONFLICT && leader) {
             // A fresh peer has what the log has now, so it is this replica's records that the log has lost.
-            replica.halt(Halt.logLost(replica.dataset(), address() + " follows it, and has another history. " + failure.getMessage()));
+            replica.halt(Halt.logLost(
+                    replica.dataset(), address() + " follows it, and has another history. " + failure.getMessage()));
         } else {
             replica.troubles().note("can't take the feed of " + address(), failure.getMessage());
             onEnd.accept(Ending.FAILED);

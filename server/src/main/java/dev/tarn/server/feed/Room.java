@@ -36,6 +36,7 @@ public final class Room {
     private volatile long reserveBytes;
     private volatile long streamsStalledUntilMs = Long.MIN_VALUE;
     private volatile long basesStalledUntilMs = Long.MIN_VALUE;
+    private volatile boolean memoryExhausted;
     private Map<Long, String> outgrown = Map.of();
 
     /** What a dataset's stream stores take on this server. */
@@ -63,9 +64,12 @@ public final class Room {
 
     /** Throws UNAVAILABLE if there is too little. */
     void takeForStream(long bytes) {
-        if (!take(bytes, 0)) {
+        boolean exhausted = memoryExhausted;
+        if (exhausted || !take(bytes, 0)) {
             streamsStalledUntilMs = clockMs.getAsLong() + STALLED_FOR_MS;
-            throw full();
+            throw exhausted
+                    ? new TarnException(ErrorCode.UNAVAILABLE, "The server's memory is full of stream indexes")
+                    : full();
         }
     }
 
@@ -102,6 +106,8 @@ public final class Room {
             }
         });
         outgrown = verdicts;
+        // An index grows by doubling, so the budget may be passed by writes that were saved before any was refused.
+        memoryExhausted = spareMemory < -memoryBytes / 2;
     }
 
     /** "disk", "memory" or nothing. */

@@ -1,6 +1,5 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.proto.Dataset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -10,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
@@ -273,7 +273,8 @@ public final class ServerDisk implements AutoCloseable {
                 if (name.matches() && Files.isDirectory(replica)) {
                     ReplicaId id = new ReplicaId(
                             HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2)));
-                    found.add(new Stored(id, pushesIn(replica), !haltsIn(replica).isEmpty()));
+                    found.add(
+                            new Stored(id, pushesIn(replica), !haltsIn(replica).isEmpty()));
                 }
             }
         } catch (IOException e) {

@@ -55,7 +55,8 @@ final class Upkeep {
             return CompletableFuture.completedFuture(false);
         }
         List<StreamStore> stores = streamStores(replica);
-        return replica.change(replica.activity(), resources.slowWork(), () -> compactEach(stores))
+        return replica.jobs()
+                .change(replica.activity(), resources.slowWork(), () -> compactEach(stores))
                 .exceptionally(failure -> false);
     }
 
@@ -101,6 +102,7 @@ final class Upkeep {
             return;
         }
         store.replica()
+                .jobs()
                 .use(store.owner(), resources.slowWork(), () -> store.step().applyAsLong(cursor))
                 .exceptionally(failure -> Base.SCRUBBED)
                 .thenAccept(next -> {
