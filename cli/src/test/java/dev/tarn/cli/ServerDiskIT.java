@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -83,10 +84,10 @@ class ServerDiskIT {
         Dataset dataset = create("growing", 2);
         RawDataset growing = client.raw("growing");
         int saved = 0;
-        WriteResult result;
-        while ((result = growing.writeAsync(List.of(Write.put(key(saved), large(saved))))
-                        .join())
-                .saved()) {
+        IntFunction<WriteResult> write =
+                i -> growing.writeAsync(List.of(Write.put(key(i), large(i)))).join();
+        WriteResult result = write.apply(saved);
+        for (; result.saved(); result = write.apply(saved)) {
             assertThat(++saved).isLessThan((int) (DISK_BYTES / LARGE_BYTES));
         }
         assertThat(result.outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
@@ -108,8 +109,8 @@ class ServerDiskIT {
         Dataset dataset = create("many", 4);
         int batch = 2_000;
         int saved = 0;
-        WriteResult result;
-        while ((result = writeKeys("many", saved, batch)).saved()) {
+        WriteResult result = writeKeys("many", saved, batch);
+        for (; result.saved(); result = writeKeys("many", saved, batch)) {
             saved += batch;
             assertThat(saved).isLessThan(2_000_000);
         }
@@ -211,6 +212,30 @@ class ServerDiskIT {
 
         swapBases(server, dataset);
         soon().until(() -> cluster.run("verify", "swapped").stdout().contains("6 replicas agree"));
+        delete(dataset);
+    }
+
+    @Test
+    void aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted() throws IOException {
+        Dataset dataset = create("lossy", 1);
+        push("lossy", "pushed");
+        client.raw("lossy").put(key(0), bytes("streamed"));
+        LocalNode server = node("west-server-1");
+        cluster.local().stop(List.of(server));
+        Path note = blocksOn(server, dataset).getFirst().getParent().resolveSibling("halted-1");
+        Files.writeString(note, "The log has lost records: so it seemed");
+        cluster.local().up();
+
+        soon().until(() -> writeKeys("lossy", 1, 1).outcome() == WriteResult.Outcome.REFUSED);
+        soon().until(() -> cluster.run("status").stdout().contains("so it seemed"));
+        assertThat(cluster.run("verify", "lossy").exitCode()).isOne();
+        assertThat(cluster.run("dataset", "accept-loss", "lossy").stderr()).contains("--confirm");
+        assertThat(note).exists();
+
+        cluster.tarn("dataset", "accept-loss", "lossy", "--confirm");
+        soon().until(() -> writeKeys("lossy", 1, 1).saved());
+        soon().until(() -> cluster.run("verify", "lossy").stdout().contains("3 replicas agree"));
+        assertThat(read(west, "lossy", 0)).isEqualTo(bytes("streamed"));
         delete(dataset);
     }
 
