@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at one task of a push: it packs keys and values into a block per partition, and appends those to the
- * batch log. One thread uses it at a time.
+ * batch log. Several threads may add entries at once, and {@link #finish} comes after them all.
  *
  * <p>Each block carries the attempt's id, and servers load only the attempts that the manifest names. So an attempt
  * that fails or is abandoned needs no cleaning up. A failed append is never repeated, since it may have been saved: the
@@ -33,6 +34,9 @@ public final class TaskWriter {
     private final long attempt;
     private final long blockBytes;
     private final @Nullable BlockBuilder[] blocks;
+    /** Each guards the block of its partition. */
+    private final Object[] locks;
+
     private final AtomicLongArray endOffsets;
     /** Blocks that aren't saved yet, plus one until {@link #finish}. */
     private final AtomicInteger unsaved = new AtomicInteger(1);
@@ -67,7 +71,17 @@ public final class TaskWriter {
         // Blocks shrink as partitions grow in number. A builder's array is up to twice its content.
         this.blockBytes = bufferBytes / partitions / 2;
         this.blocks = new BlockBuilder[target.partitions()];
+        this.locks = Stream.generate(Object::new).limit(blocks.length).toArray();
         this.endOffsets = new AtomicLongArray(target.partitions());
+    }
+
+    /**
+     * How many writers some threads should share, within one budget of memory. The log syncs each block, so with many
+     * partitions a few writers with full blocks beat one for each thread.
+     */
+    public static int writersFor(int threads, int partitions, long bufferBytes) {
+        long withFullBlocks = bufferBytes / partitions / 2 / BlockBuilder.TARGET_BYTES;
+        return (int) Math.max(1, Math.min(threads, withFullBlocks));
     }
 
     /** Adds an entry, and waits while the log is behind. */
@@ -85,12 +99,18 @@ public final class TaskWriter {
             return allSaved.copy();
         }
         int partition = placement.partition(key);
+        byte[] stored = coding.encode(value);
+        synchronized (locks[partition]) {
+            return add(partition, key, stored);
+        }
+    }
+
+    private CompletableFuture<Void> add(int partition, byte[] key, byte[] stored) {
         BlockBuilder block = blocks[partition];
         if (block == null) {
             block = new BlockBuilder(attempt);
             blocks[partition] = block;
         }
-        byte[] stored = coding.encode(value);
         CompletableFuture<Void> room = block.fits(key, stored) ? ROOM : send(partition, block);
         block.add(key, stored);
         boolean full = block.size() >= Math.min(blockBytes, BlockBuilder.TARGET_BYTES);

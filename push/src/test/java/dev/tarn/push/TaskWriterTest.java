@@ -14,6 +14,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Block;
 import dev.tarn.protocol.batch.BlockTotals;
+import dev.tarn.protocol.control.States;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskWriterTest {
@@ -68,6 +70,23 @@ class TaskWriterTest {
                 assertThat(++taken * 100).isLessThan(MEMORY_BYTES);
             }
         }
+    }
+
+    @Test
+    void threadsShareAWriterSoThatManyPartitionsGetFewBlocks() {
+        assertThat(TaskWriter.writersFor(32, 12, 512 << 20)).isEqualTo(32);
+        assertThat(TaskWriter.writersFor(32, 1024, 512 << 20)).isOne();
+
+        PushTarget target = new PushTarget(1, 2, 1024);
+        TaskWriter task = new TaskWriter(log, target, 1, 1L << 30);
+        IntStream.range(0, 200_000).parallel().forEach(key -> task.put(Ints.toByteArray(key), new byte[50]));
+        Manifest manifest = TaskResult.manifest(target, List.of(log.answerUntil(task.finish())));
+
+        assertThat(States.keys(manifest)).isEqualTo(200_000);
+        assertThat(log.saved).hasSize(1024).allSatisfy((partition, records) -> assertThat(records)
+                .singleElement()
+                .satisfies(record -> assertThat(Block.parse(record).totals())
+                        .isEqualTo(BlockTotals.of(manifest.getPartitions(partition)))));
     }
 
     @Test

@@ -29,11 +29,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
-/** Carries a push that has begun through to its end, with one task for each core. */
+/** Carries a push that has begun through to its end, with a thread for each core. */
 public final class FilePush {
     private static final long NOTE_EVERY_S = 10;
     private static final long ABORT_WAIT_S = 5;
@@ -115,21 +116,25 @@ public final class FilePush {
     }
 
     private List<TaskResult> write(Input input, long bytes, DatasetCodec codec) throws IOException {
-        long bufferBytes = Runtime.getRuntime().maxMemory() / 8 / threads;
-        List<TaskWriter> tasks =
-                Stream.generate(() -> job.newTask(bufferBytes)).limit(threads).toList();
+        long bufferBytes = Runtime.getRuntime().maxMemory() / 8;
+        int count = TaskWriter.writersFor(threads, job.target().partitions(), bufferBytes);
+        List<TaskWriter> tasks = Stream.generate(() -> job.newTask(bufferBytes / count))
+                .limit(count)
+                .toList();
+        List<TaskWriter> byThread =
+                IntStream.range(0, threads).mapToObj(i -> tasks.get(i % count)).toList();
         if (latestBy == null || bytes == 0) {
             read(
                     input,
                     bytes,
-                    tasks.stream()
+                    byThread.stream()
                             .<Receiver<Row>>map(task -> (row, place) -> task.put(row.key(codec), row.value(codec)))
                             .toList());
         } else {
-            try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes)) {
+            try (LatestRows latest = new LatestRows(codec, latestBy, bufferBytes / threads)) {
                 Receiver<Row> collect = (row, place) -> latest.add(row.key(codec), row.value(codec), place);
                 read(input, bytes, Collections.nCopies(threads, collect));
-                latest.drainTo(tasks.stream()
+                latest.drainTo(byThread.stream()
                         .<BiConsumer<byte[], byte[]>>map(task -> task::put)
                         .toList());
             }
