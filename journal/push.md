@@ -35,6 +35,13 @@ Finding them in the pusher needs memory or disk for every key, and on Spark a sh
 anyway, so they report the key, and only then is the input read again to name its rows. `--latest-by` does need all of a
 key's rows together: it spreads them over temporary files by hash, and splits a file again when its winners don't fit.
 
+## Many partitions
+
+With a writer for each thread, a 4 GiB heap, 32 threads and 1,024 partitions left 8 KiB for a block, and every thread ended
+with a part of a block for every partition. Spreading rows over temporary files by partition, as Spark's shuffle does, gives
+full blocks with any heap, but writes all data once more. Instead threads share writers, with a lock for each partition, and
+there are only as many writers as can fill whole blocks. The same case then has one writer, and blocks of 256 KiB.
+
 ## Repeating a task
 
 Kafka transactions would hide a dead attempt's blocks, but readers would stall behind each open one, and two speculative

@@ -4,13 +4,16 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.InvalidNumberEncodingException;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads an Avro container file a block at a time. */
 final class AvroRows implements ChunkReader<GenericRecord> {
     private final String name;
-    private final Path path;
+    private final FileChannel content;
     private final GenericDatumReader<GenericRecord> rows = new GenericDatumReader<>();
     private final Blocks file;
     /** Ends the header and each block. */
@@ -34,8 +37,8 @@ final class AvroRows implements ChunkReader<GenericRecord> {
 
     AvroRows(String name, Path path) throws IOException {
         this.name = name;
-        this.path = path;
         file = new Blocks(path, rows);
+        content = FileChannel.open(path);
         marker = markerBefore(file.previousSync());
         origin = Origin.of(Maps.toMap(file.getMetaKeys(), file::getMetaString));
     }
@@ -77,24 +80,38 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     }
 
     /**
-     * The library reports the end of the file at a block that counts no rows, and at one that is cut short. Asked
-     * again, it checks that such a block was empty, and goes on.
+     * The library reports the end of the file at a block that counts no rows. Asked again, it checks that the block was
+     * empty, and goes on.
      */
     private boolean findRows() throws IOException {
         try {
-            while (!file.hasNext()) {
-                long start = file.previousSync();
+            while (true) {
+                boolean atEnd = file.previousSync() == content.size();
+                if (!atEnd) {
+                    checkBlockSize();
+                }
+                boolean found = file.hasNext();
+                if (found || atEnd) {
+                    return found;
+                }
+                if (file.getBlockCount() != 0) {
+                    throw damaged("a block can't be unpacked");
+                }
                 file.blockFinished();
-                if (file.previousSync() == start) {
-                    return false;
-                }
-                if (file.getBlockCount() != 0 || !endsBlock(file.previousSync())) {
-                    throw damaged("a block runs past the end of the file");
-                }
             }
-            return true;
-        } catch (AvroRuntimeException e) {
+        } catch (AvroRuntimeException | EOFException | InvalidNumberEncodingException e) {
             throw damaged(Throwables.getRootCause(e).getMessage());
+        }
+    }
+
+    /** The library would allocate whatever a block states, and take one that runs past the end for the end. */
+    private void checkBlockSize() throws IOException {
+        content.position(file.previousSync());
+        BinaryDecoder head = DecoderFactory.get().directBinaryDecoder(Channels.newInputStream(content), null);
+        head.readLong();
+        long size = head.readLong();
+        if (size < 0 || size > content.size() || !endsBlock(content.position() + size + marker.length)) {
+            throw damaged("a block doesn't end where it says");
         }
     }
 
@@ -104,9 +121,7 @@ final class AvroRows implements ChunkReader<GenericRecord> {
 
     private byte[] markerBefore(long position) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(DataFileConstants.SYNC_SIZE);
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.read(bytes, position - bytes.capacity());
-        }
+        content.read(bytes, position - bytes.capacity());
         return bytes.array();
     }
 
@@ -137,7 +152,9 @@ final class AvroRows implements ChunkReader<GenericRecord> {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (content) {
+            file.close();
+        }
     }
 
     private static final class Blocks extends DataFileReader<GenericRecord> {

@@ -1,5 +1,6 @@
 package dev.tarn.input;
 
+import dev.tarn.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Function;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 interface ChunkReader<T> extends Closeable {
     /** About how much a chunk holds. */
     int CHUNK_BYTES = 512 << 10;
+
+    /** The longest line of text, in bytes or characters. Decoding one takes many times its size. */
+    int MAX_LINE = (int) Math.min(Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 12);
 
     /** Null at the end. */
     @Nullable

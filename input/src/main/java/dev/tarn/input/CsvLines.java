@@ -6,7 +6,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import dev.tarn.input.InputOptions.Quotes;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -78,7 +77,7 @@ final class CsvLines implements Closeable {
         while (true) {
             long before = parser.getCurrentLineNumber();
             Place place = Place.line(name, linesBeforeParser + before + 1);
-            capped.allow(Limits.REQUEST_BYTES);
+            capped.allow(ChunkReader.MAX_LINE);
             try {
                 if (!records.hasNext()) {
                     return null;

@@ -89,7 +89,7 @@ record InputFile(
             return names.equals(own) ? stored : AvroTypes.record(stored.getFullName(), names, types);
         } catch (TarnException e) {
             throw new TarnException(ErrorCode.INVALID, name + ": " + e.getMessage(), e);
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        } catch (IOException | RuntimeException e) {
             throw Source.unreadable(name, e);
         }
     }

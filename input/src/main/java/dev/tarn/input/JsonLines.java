@@ -3,7 +3,6 @@ package dev.tarn.input;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import java.io.IOException;
@@ -48,10 +47,10 @@ final class JsonLines implements ChunkReader<ObjectNode> {
     /** Reads once, and returns false at the end. */
     private boolean readLines(List<Line> found) throws IOException {
         if (filled == buffer.length) {
-            if (filled >= Limits.REQUEST_BYTES) {
-                throw Place.line(name, lines + 1).refuse("the line is longer than " + Limits.REQUEST_BYTES + " bytes");
+            if (filled >= MAX_LINE) {
+                throw Place.line(name, lines + 1).refuse("the line is longer than " + MAX_LINE + " bytes");
             }
-            buffer = Arrays.copyOf(buffer, filled * 2);
+            buffer = Arrays.copyOf(buffer, Math.min(filled * 2, MAX_LINE));
         }
         int read = in.text().read(buffer, filled, Math.min(CHUNK_BYTES, buffer.length - filled));
         if (read < 0) {

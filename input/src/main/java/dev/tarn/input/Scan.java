@@ -64,18 +64,15 @@ final class Scan<T> {
     }
 
     private void take(OpenFile file, Receiver<T> receiver) {
-        Chunk<T> chunk = null;
+        Chunk<T> chunk = file.next();
+        if (chunk == null) {
+            forget(file);
+            return;
+        }
         try {
-            chunk = file.next();
-            if (chunk == null) {
-                forget(file);
-            } else {
-                chunk.decode(receiver);
-            }
-        } catch (OutOfMemoryError e) {
-            throw Source.unreadable(file.source.name(), e);
+            chunk.decode(receiver);
         } finally {
-            roomKib.release(chunk == null ? 0 : weightKib(chunk));
+            roomKib.release(weightKib(chunk));
         }
     }
 
@@ -127,7 +124,7 @@ final class Scan<T> {
                     roomKib.acquireUninterruptibly(weightKib(chunk));
                 }
                 return chunk;
-            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            } catch (IOException | RuntimeException e) {
                 failure.compareAndSet(null, Source.unreadable(source.name(), e));
                 close();
                 return null;

@@ -23,14 +23,6 @@ record Source<T>(String name, Opener<T> opener) {
         if (failure instanceof TarnException known) {
             return known;
         }
-        if (Throwables.getRootCause(failure) instanceof OutOfMemoryError) {
-            return new TarnException(
-                    ErrorCode.TOO_LARGE,
-                    name + " has a row, page or block too large for a heap of "
-                            + (Runtime.getRuntime().maxMemory() >> 20)
-                            + " MiB. Unless the file is damaged, give it more with TARN_JAVA_OPTS=-Xmx",
-                    failure);
-        }
         return new TarnException(ErrorCode.INVALID, name + " can't be read: " + reason(failure), failure);
     }
 

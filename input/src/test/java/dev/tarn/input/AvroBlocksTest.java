@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
@@ -51,6 +53,24 @@ class AvroBlocksTest {
                 assertThatThrownBy(() -> load(flipped), "bit %d at %d", bit, start)
                         .isInstanceOf(TarnException.class)
                         .hasMessageContainingAll("rows.avro", "damaged");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deflate", "snappy", "bzip2", "xz", "zstandard"})
+    void losesNoBlockWhoseContentIsDamaged(String codec) throws IOException {
+        byte[] whole = write(codec);
+        for (int at = blockStarts.get(1) + 2; at < blockStarts.get(2); at++) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 0x40;
+            AtomicInteger rows = new AtomicInteger();
+            Receiver<Row> count = (row, place) -> rows.incrementAndGet();
+            try (InputFiles files = InputFiles.find(List.of(Files.write(dir.resolve("rows.avro"), flipped)))) {
+                new Input(files, keyedBy("id")).read(List.of(count), bytes -> {});
+                assertThat(rows).as("byte %d", at).hasValue(12);
+            } catch (TarnException refused) {
+                assertThat(refused).hasMessageContaining("rows.avro");
             }
         }
     }

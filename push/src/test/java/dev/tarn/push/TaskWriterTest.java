@@ -83,10 +83,12 @@ class TaskWriterTest {
         Manifest manifest = TaskResult.manifest(target, List.of(log.answerUntil(task.finish())));
 
         assertThat(States.keys(manifest)).isEqualTo(200_000);
-        assertThat(log.saved).hasSize(1024).allSatisfy((partition, records) -> assertThat(records)
-                .singleElement()
-                .satisfies(record -> assertThat(Block.parse(record).totals())
-                        .isEqualTo(BlockTotals.of(manifest.getPartitions(partition)))));
+        assertThat(log.saved)
+                .hasSize(1024)
+                .allSatisfy((partition, records) -> assertThat(records)
+                        .singleElement()
+                        .satisfies(record -> assertThat(Block.parse(record).totals())
+                                .isEqualTo(BlockTotals.of(manifest.getPartitions(partition)))));
     }
 
     @Test
