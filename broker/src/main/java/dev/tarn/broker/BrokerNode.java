@@ -157,14 +157,14 @@ public final class BrokerNode implements RunningNode {
         disk.update(stamp -> stamp);
         ticker.start();
         while (true) {
-            boolean sound =
+            Guard.Trust trust =
                     new Guard(parts, () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport)).admit();
             disk.setRunning(true);
             EmbeddedKafka kafka = new EmbeddedKafka(
                     BrokerSettings.of(layout, node, files.dir(), cluster.security()), timekeeper.awaitTime());
             KafkaRunner started = new KafkaRunner(cluster, parts, kafka);
             runner = started;
-            if (started.run(sound)) {
+            if (started.run(trust)) {
                 return;
             }
             disk.setRunning(false);

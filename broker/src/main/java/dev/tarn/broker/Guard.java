@@ -26,6 +26,16 @@ final class Guard {
     private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
     private static final Duration POLL_SERVERS = Duration.ofSeconds(1);
 
+    /** How far an admitted disk is trusted. */
+    enum Trust {
+        /** It is the one on which the node last ran. */
+        PROVEN,
+        /** It is taken for that, though a witness is away or an operator has said so. */
+        PRESUMED,
+        /** It is new or old, so Kafka must not count on it. */
+        NONE
+    }
+
     private final NodeParts node;
     private final Disk disk;
     private final KafkaFiles files;
@@ -38,14 +48,10 @@ final class Guard {
         files = node.files();
     }
 
-    /**
-     * Blocks until Kafka's quorum may start on the disk. Single copies may still need {@link Repairs}.
-     *
-     * @return whether the disk is the one on which the node last ran, as opposed to an old or a new one
-     */
-    boolean admit() throws Exception {
+    /** Blocks until Kafka's quorum may start on the disk. Single copies may still need {@link Repairs}. */
+    Trust admit() throws Exception {
         inspect();
-        boolean sound = judge();
+        Trust trust = judge();
         int identity = files.identityChecksum();
         disk.update(stamp -> stamp.setIdentityChecksum(identity));
         if (files.votes()) {
@@ -54,7 +60,7 @@ final class Guard {
             files.metadata().prepareObserver(disk.stamp().getMetadataEnd());
         }
         node.health().goingOn();
-        return sound;
+        return trust;
     }
 
     private void inspect() throws IOException {
@@ -74,10 +80,12 @@ final class Guard {
         }
     }
 
-    private boolean judge() throws Exception {
+    private Trust judge() throws Exception {
         Stopwatch waited = Stopwatch.createStarted();
         while (true) {
             Map<NodeConfig, DiskReport> reports = node.peers().ask(disk.stamp());
+            // A new disk must be a witness from the moment that it counts as one.
+            reports.forEach((other, report) -> disk.witness(other.name(), report.getTick()));
             switch (new Judge(node.layout(), node.self(), disk.stamp(), reports)
                     .decide(waited.elapsed().toMillis())) {
                 case Verdict.Found(Map<String, String> founders) -> {
@@ -85,30 +93,30 @@ final class Guard {
                     disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED)
                             .setInventory(DiskInventory.getDefaultInstance())
                             .putAllFounders(founders));
-                    return false;
+                    return Trust.NONE;
                 }
                 case Verdict.Rebuild _ -> {
                     rebuild();
-                    return false;
+                    return Trust.NONE;
                 }
                 case Verdict.Keep _ -> {
-                    return keep();
+                    return keep(Trust.PROVEN);
                 }
                 case Verdict.Doubt(List<String> absent) -> {
                     Optional<String> objection = askServers();
                     if (objection.isEmpty()) {
                         skipEpochs();
-                        return keep();
+                        return keep(Trust.PRESUMED);
                     }
                     if (trustOrPause("it needs " + absent + ": " + objection.get(), POLL_SERVERS, reports)) {
-                        return true;
+                        return Trust.PRESUMED;
                     }
                 }
                 case Verdict.Forgotten _ -> standAside();
                 case Verdict.Condemn(String cause) -> condemn(cause, reports);
                 case Verdict.Wait(String reason) -> {
                     if (trustOrPause(reason, POLL, reports)) {
-                        return true;
+                        return Trust.PRESUMED;
                     }
                 }
             }
@@ -130,11 +138,11 @@ final class Guard {
         disk.update(stamp -> afterLoss(stamp).setPhase(DiskPhase.DISK_REPLACED));
     }
 
-    private boolean keep() throws IOException {
+    private Trust keep(Trust trust) throws IOException {
         if (disk.stamp().getPhase() == DiskPhase.DISK_COPIED) {
             disk.update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED));
         }
-        return disk.stamp().getPhase() == DiskPhase.DISK_JOINED;
+        return disk.stamp().getPhase() == DiskPhase.DISK_JOINED ? trust : Trust.NONE;
     }
 
     private Optional<String> askServers() {

@@ -69,24 +69,22 @@ final class KafkaRunner implements AutoCloseable {
         refusals.giveUp();
     }
 
-    /**
-     * Returns true once the node is ready, or false if the quorum turns out to lack what the disk knows.
-     *
-     * @param sound the disk is the one on which the node last ran
-     */
-    boolean run(boolean sound) throws IOException, InterruptedException {
+    /** Returns true once the node is ready, or false if the quorum turns out to lack what the disk knows. */
+    boolean run(Guard.Trust trust) throws IOException, InterruptedException {
         kafka.startQuorum();
         if (!catchUp()) {
             return false;
         }
         stage = Stage.REPAIRING;
-        new Repairs(node, this::placement).run(sound);
+        new Repairs(node, this::placement).run(trust);
         node.health().goingOn();
         boolean overridden = node.dir().isOverridden();
         node.dir().endOverride();
 
         // From the quorum and not the disk, since a crash can come between a registration and any note of it.
-        kafka.startBroker(sound ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(), refusals);
+        kafka.startBroker(
+                trust != Guard.Trust.NONE ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(),
+                refusals);
         stage = Stage.SERVING;
         if (!overridden) {
             node.files().deleteStrays(placement()::hasTopic);

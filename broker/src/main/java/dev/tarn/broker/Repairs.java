@@ -38,15 +38,14 @@ final class Repairs {
         this.placement = placement;
     }
 
-    /** @param vouched the broker will register as one that has lost nothing */
-    void run(boolean vouched) throws IOException, InterruptedException {
-        if (node.dir().isOverridden()) {
+    void run(Guard.Trust trust) throws IOException, InterruptedException {
+        if (trust == Guard.Trust.PRESUMED || node.dir().isOverridden()) {
             findCopiesBehind();
         }
         while (true) {
             List<TopicPartition> left = new ArrayList<>();
             for (TopicPartition partition : node.copies().partitions()) {
-                if (!settle(partition, vouched)) {
+                if (!settle(partition, trust != Guard.Trust.NONE)) {
                     left.add(partition);
                 }
             }
@@ -84,6 +83,10 @@ final class Repairs {
                             && whole.topicId().equals(copy.topicId()))) {
                 node.health().repaired(partition);
                 return true;
+            }
+            if (condition instanceof Condition.Behind && !isHolder(partition)) {
+                node.copies().inspect(partition);
+                continue;
             }
             node.health()
                     .damaged(
@@ -192,7 +195,7 @@ final class Repairs {
         return true;
     }
 
-    /** An overridden disk may be old. It takes what it can from the nodes at hand, rather than have them refuse it. */
+    /** A copy that Kafka counts on can't end before what another knows to be saved, unless its disk is old. */
     private void findCopiesBehind() throws InterruptedException {
         Set<NodeConfig> atHand = node.peers().ask(node.disk().stamp()).keySet();
         Map<String, Long> ends = node.copies().ends();
@@ -204,8 +207,7 @@ final class Repairs {
                         && read(node, other, copy, Long.MAX_VALUE)
                                 .filter(part -> part.getSavedEnd() > end)
                                 .isPresent()) {
-                    node.copies()
-                            .note(copy.partition(), new Condition.Lacking("it is older than " + other.name() + "'s"));
+                    node.copies().note(copy.partition(), new Condition.Behind(other.name()));
                 }
             }
         }

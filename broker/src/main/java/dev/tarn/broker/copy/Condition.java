@@ -2,7 +2,7 @@ package dev.tarn.broker.copy;
 
 import org.apache.kafka.common.Uuid;
 
-/** What the {@link Inspector} found in a copy. */
+/** What a starting node has found out about a copy. */
 public sealed interface Condition {
     /** It has all that the inventory lists. What follows that, up to {@code end}, may be saved too. */
     record Whole(Uuid topicId, long start, long end) implements Condition {}
@@ -15,6 +15,14 @@ public sealed interface Condition {
         @Override
         public String toString() {
             return damage.toString();
+        }
+    }
+
+    /** Its files are in order, but another node knows later records to be saved. */
+    record Behind(String node) implements Condition {
+        @Override
+        public String toString() {
+            return "it is older than " + node + "'s";
         }
     }
 

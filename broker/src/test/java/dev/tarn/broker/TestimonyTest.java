@@ -1,0 +1,61 @@
+package dev.tarn.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.ServerReport;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TestimonyTest {
+    private final KafkaLayout layout = new KafkaLayout(LogCluster.config(Path.of("unused"), 12000, 3));
+    private final List<NodeConfig> servers = Stream.of("east1", "east2", "east3", "west1")
+            .map(name -> new NodeConfig(name, Role.SERVER, name.substring(0, 4), name, name, name, 1, name))
+            .toList();
+    private final Map<NodeConfig, ServerReport> reports = new HashMap<>();
+
+    @Test
+    void mostServersOfTheNodesOwnRegionMustAnswer() {
+        hear(0, 10, 1, 20);
+        hear(3, 10, 1, 20);
+        assertThat(objection()).get().asString().contains("too few servers");
+        hear(1, 10, 1, 20);
+        assertThat(objection()).isEmpty();
+    }
+
+    @Test
+    void anyServerThatHasReadFurtherObjectsUnlessItsDatasetIsGone() {
+        hear(0, 10, 1, 20);
+        hear(1, 10, 2, 99);
+        assertThat(objection()).isEmpty();
+        hear(3, 10, 1, 21);
+        assertThat(objection()).get().asString().contains("west1 has read", "stream");
+        hear(3, 11, 1, 20);
+        assertThat(objection()).get().asString().contains("west1 has read", "control");
+    }
+
+    private void hear(int server, long controlOffset, long dataset, long position) {
+        reports.put(
+                servers.get(server),
+                ServerReport.newBuilder()
+                        .setControlOffset(controlOffset)
+                        .addReplicas(
+                                ReplicaReport.newBuilder().setDatasetId(dataset).setPosition(position))
+                        .build());
+    }
+
+    private Optional<String> objection() {
+        Map<String, Long> ends =
+                Map.of(layout.name(Topic.CONTROL) + "-0", 10L, layout.name(Topic.stream(1)) + "-0", 20L);
+        return new Testimony(layout, servers, reports).objection("east", ends);
+    }
+}

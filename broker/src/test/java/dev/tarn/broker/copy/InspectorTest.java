@@ -1,0 +1,242 @@
+package dev.tarn.broker.copy;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.proto.CopyPart;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.server.storage.log.FetchIsolation;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogOffsetsListener;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files that Kafka wrote, and what is made of them once they are damaged. */
+class InspectorTest {
+    private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
+    private static final int BATCHES = 40;
+    private static final int END = 2 * BATCHES;
+    private static final Held HELD = new Held(Uuid.randomUuid(), 0, END);
+
+    @TempDir
+    private Path root;
+
+    private final KafkaScheduler scheduler = new KafkaScheduler(1);
+    private CopyFolder good;
+    private int copies;
+
+    @BeforeEach
+    void write() throws Exception {
+        scheduler.startup();
+        good = new CopyFolder(root.resolve("good"), PARTITION);
+        try (UnifiedLog log = open(good, 0)) {
+            for (int i = 0; i < BATCHES; i++) {
+                SimpleRecord record = new SimpleRecord(1000 + 10L * i, new byte[20]);
+                log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, record, record), 2 * (i / 15) + 1);
+                if (i % 10 == 9 && i < BATCHES - 1) {
+                    log.roll();
+                }
+            }
+            log.flush(true);
+        }
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        scheduler.shutdown();
+    }
+
+    /** It starts the copy as a node would, scrubs it once, and then asks Kafka. */
+    @Test
+    void noFlippedBitInAnyFileChangesAnAnswer() throws Exception {
+        List<Object> expected;
+        try (UnifiedLog log = open(copy(), 0)) {
+            expected = answers(log);
+        }
+        Random random = new Random(1);
+        int lacking = 0;
+        for (int round = 0; round < 300; round++) {
+            CopyFolder copy = copy();
+            List<Path> files = files(copy);
+            Path file = files.get(round % files.size());
+            byte[] bytes = Files.readAllBytes(file);
+            int position = random.nextInt(Math.min(bytes.length, 1500));
+            bytes[position] ^= (byte) (1 << random.nextInt(8));
+            Files.write(file, bytes);
+
+            Condition condition = Inspector.inspect(copy, Optional.of(HELD));
+            if (condition instanceof Condition.Damaged(Damage damage) && damage.patch(part(damage), END, true)) {
+                condition = Inspector.inspect(copy, Optional.of(HELD));
+            }
+            if (!(condition instanceof Condition.Whole)) {
+                lacking++;
+                continue;
+            }
+            try (UnifiedLog log = open(copy, copy.segments().getLast().base())) {
+                scrub(log);
+                assertThat(answers(log)).as("byte %d of %s", position, file).isEqualTo(expected);
+            }
+        }
+        assertThat(lacking).as("copies that must be replaced").isLessThan(30);
+    }
+
+    private void scrub(UnifiedLog log) throws IOException {
+        List<LogSegment> segments = log.logSegments();
+        for (LogSegment segment : segments) {
+            boolean finished = !segment.equals(segments.getLast());
+            SegmentScrub found = SegmentScrub.of(segment, 0, END, finished, _ -> {});
+            for (SegmentScrub.IndexFix fix : found.fixes()) {
+                fix.apply();
+            }
+            if (found.damage().isPresent()) {
+                assertThat(found.damage().get().patch(part(found.damage().get()), END, false))
+                        .isTrue();
+            }
+        }
+    }
+
+    private static List<Object> answers(UnifiedLog log) throws IOException {
+        List<Object> answers = new ArrayList<>();
+        for (int i = 0; i < BATCHES; i++) {
+            answers.add(log.fetchOffsetByTimestamp(995 + 10L * i, Optional.empty())
+                    .timestampAndOffsetOpt()
+                    .orElseThrow()
+                    .offset);
+            answers.add(log.read(2L * i, 1, FetchIsolation.LOG_END, true)
+                    .records
+                    .batches()
+                    .iterator()
+                    .next()
+                    .checksum());
+        }
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            answers.add(log.endOffsetForEpoch(epoch));
+        }
+        return answers;
+    }
+
+    @Test
+    void anyMissingOrShortSegmentIsNoticed() throws Exception {
+        for (int index = 0; index < good.segments().size(); index++) {
+            CopyFolder missing = copy();
+            Files.delete(missing.segments().get(index).file());
+            assertThat(Inspector.inspect(missing, Optional.of(HELD))).isInstanceOf(Condition.Lacking.class);
+
+            CopyFolder cut = copy();
+            Path file = cut.segments().get(index).file();
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 500));
+            Condition.Damaged damaged = (Condition.Damaged) Inspector.inspect(cut, Optional.of(HELD));
+            assertThat(damaged.damage().patch(part(damaged.damage()), END, true))
+                    .as("a lost end can't be patched")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aTornWriteAndATrimThatTheInventoryMissedAreNoDamage() throws Exception {
+        CopyFolder copy = copy();
+        Path oldest = copy.segments().getFirst().file();
+        Files.move(oldest, Path.of(oldest + ".deleted"));
+        Files.write(copy.segments().getLast().file(), new byte[100], APPEND);
+        assertThat(Inspector.inspect(copy, Optional.of(HELD))).isEqualTo(new Condition.Whole(HELD.topicId(), 20, END));
+    }
+
+    @Test
+    void aCrashWhileErasingIsNoDamage() throws Exception {
+        CopyFolder copy = copy();
+        Segment last = copy.segments().getLast();
+        byte[] before = Files.readAllBytes(last.file());
+        TrimEraser.erase(last, 70, _ -> {});
+        byte[] torn = Files.readAllBytes(last.file());
+        System.arraycopy(before, 70, torn, 70, 200);
+        Files.write(last.file(), torn);
+        assertThat(Inspector.inspect(copy, Optional.of(new Held(HELD.topicId(), 70, END))))
+                .isEqualTo(new Condition.Whole(HELD.topicId(), 70, END));
+        try (UnifiedLog log = open(copy, last.base())) {
+            assertThat(log.logEndOffset()).isEqualTo(END);
+        }
+    }
+
+    @Test
+    void aNewCopyTakesOnlyPartsOfOneHistory() throws Exception {
+        CopyPart all = good.read(0).build();
+        CopyPart head = all.toBuilder()
+                .setBatches(all.getBatches().substring(0, all.getBatches().size() / 2))
+                .build();
+        CopyFolder fresh = new CopyFolder(root.resolve("fresh"), PARTITION);
+        CopyWriter writer = new CopyWriter(fresh, HELD.topicId(), head);
+        assertThat(writer.append(head)).isTrue();
+        assertThat(writer.append(good.read(writer.end()).setPreviousEpoch(2).build()))
+                .isFalse();
+        assertThat(writer.append(good.read(writer.end()).build())).isTrue();
+        assertThat(Inspector.inspect(fresh, Optional.of(HELD))).isEqualTo(new Condition.Whole(HELD.topicId(), 0, END));
+        assertThat(ByteBuffer.wrap(
+                        Files.readAllBytes(fresh.segments().getFirst().file())))
+                .isEqualTo(all.getBatches().asReadOnlyByteBuffer());
+    }
+
+    private CopyPart part(Damage damage) throws IOException {
+        return good.read(damage.offset()).setSavedEnd(END).build();
+    }
+
+    private CopyFolder copy() throws IOException {
+        CopyFolder copy = new CopyFolder(root.resolve("copy" + copies++), PARTITION);
+        Files.createDirectories(copy.dir());
+        for (Path file : files(good)) {
+            Files.copy(file, copy.dir().resolve(file.getFileName()));
+        }
+        return copy;
+    }
+
+    private static List<Path> files(CopyFolder copy) throws IOException {
+        try (Stream<Path> files = Files.list(copy.dir())) {
+            return files.sorted().toList();
+        }
+    }
+
+    private UnifiedLog open(CopyFolder copy, long recoveryPoint) throws IOException {
+        return UnifiedLog.create(
+                copy.dir().toFile(),
+                new LogConfig(Map.of("index.interval.bytes", 100, "segment.index.bytes", 240)),
+                0,
+                recoveryPoint,
+                scheduler,
+                new BrokerTopicStats(),
+                Time.SYSTEM,
+                60_000,
+                new ProducerStateManagerConfig(60_000, false),
+                60_000,
+                new LogDirFailureChannel(1),
+                false,
+                Optional.of(HELD.topicId()),
+                new ConcurrentHashMap<>(),
+                false,
+                LogOffsetsListener.NO_OP_OFFSETS_LISTENER);
+    }
+}
