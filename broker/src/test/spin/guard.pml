@@ -146,7 +146,8 @@ end: do
   :: d_step { stage[i] == JUDGING && phase[i] == LOST && quorumIsSound(i) &&
        (!holder(i) || otherCopies(soundHolder, i)) ->
        if :: old[i] -> old[i] = false; forgetTicks() :: else fi;
-       phase[i] = REPLACED; loseVote(i); admit(i); tick() }
+       phase[i] = REPLACED; loseVote(i); admit(i); tick();
+       ranSince[i] = accuses(0) || accuses(1) || accuses(2) }
 
   /* Repairs */
   :: d_step { quorum && stage[i] == ADMITTED && damaged[i] && (!vouched[i] || !holder(i)) -> damaged[i] = false }

@@ -202,6 +202,7 @@ public final class BrokerNode implements RunningNode {
         DiskReport.Builder report = disk.report(request.getNode(), request.getTick());
         kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
         if (request.getStarting()) {
+            report.putAllAllWitnessed(disk.allWitnessed());
             kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
                     .ifPresent(report::setMetadata);
         }

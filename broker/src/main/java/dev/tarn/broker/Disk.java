@@ -10,6 +10,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -118,6 +119,12 @@ final class Disk {
     /** It reaches the disk with the next update. */
     long witness(String node, long tick) {
         return witnessed.merge(node, tick, Math::max);
+    }
+
+    Map<String, Long> allWitnessed() {
+        Map<String, Long> all = new HashMap<>(witnessed);
+        all.put(stamp.getNode(), stamp.getTick());
+        return all;
     }
 
     /** Witnesses the caller's tick. */

@@ -84,8 +84,8 @@ final class Guard {
         Stopwatch waited = Stopwatch.createStarted();
         while (true) {
             Map<NodeConfig, DiskReport> reports = node.peers().ask(disk.stamp());
-            // A new disk must be a witness from the moment that it counts as one.
-            reports.forEach((other, report) -> disk.witness(other.name(), report.getTick()));
+            // A disk that is rebuilt will count as a witness, so it must know all that the others do.
+            reports.values().forEach(report -> report.getAllWitnessedMap().forEach(disk::witness));
             switch (new Judge(node.layout(), node.self(), disk.stamp(), reports)
                     .decide(waited.elapsed().toMillis())) {
                 case Verdict.Found(Map<String, String> founders) -> {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Searches every state of the guard's model with Spin. {@code -Dtarn.faults=2} takes minutes and 6 GB. */
+/** Searches every state of the guard's model with Spin. {@code -Dtarn.faults=2} takes minutes, and 8 GB. */
 class GuardModelTest {
     private static final int FAULTS = Integer.getInteger("tarn.faults", 1);
 

@@ -117,7 +117,7 @@ final class ReadPosition {
                 if (fault != Fault.NONE) {
                     break;
                 }
-                unconfirmed = batch.partitionLeaderEpoch() != epoch || batch.baseOffset() != next;
+                unconfirmed = batch.partitionLeaderEpoch() != epoch || (sound.isEmpty() && !atBoundary);
                 sound.add(batch);
                 next = batch.nextOffset();
                 epoch = batch.partitionLeaderEpoch();

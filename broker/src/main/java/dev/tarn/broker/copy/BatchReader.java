@@ -99,6 +99,13 @@ public final class BatchReader implements Closeable {
         return position == size;
     }
 
+    /** For a reader at its end: whether the first batch of the next segment has an epoch that may follow. */
+    boolean isFollowedBy(Segment next) throws IOException {
+        RecordBatch first = next.batchAt(next.base());
+        epochFell = first != null && first.partitionLeaderEpoch() < epoch;
+        return !epochFell;
+    }
+
     /** Where the wrong bytes may begin, once {@link #next} has stopped. If an epoch fell, either batch may be wrong. */
     Damage damage() {
         return epochFell

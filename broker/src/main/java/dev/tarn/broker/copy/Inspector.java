@@ -100,6 +100,9 @@ public final class Inspector {
                             ? new Condition.Lacking("its records from offset " + end + " are missing")
                             : new Condition.Damaged(reader.damage());
                 }
+                if (end == nextBase && !reader.isFollowedBy(later.getFirst())) {
+                    return new Condition.Damaged(reader.damage());
+                }
                 // After a mere kill, its last records may be in memory only.
                 try (FileChannel file = FileChannel.open(segment.file(), WRITE)) {
                     file.truncate(reader.position()).force(true);
