@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -17,6 +18,8 @@ final class Batch {
     /** Negative for a held push, which is then the only one to read. */
     final long versionFloor;
 
+    final @Nullable HeldValues held;
+
     private final long datasetId;
     private final int schemas;
     private final long deadlineMs;
@@ -24,7 +27,8 @@ final class Batch {
     private final long[] minPositions;
     private final @Nullable View view;
 
-    Batch(ReadRequest request, Dataset dataset) {
+    /** @param cache whose values servers may confirm */
+    Batch(ReadRequest request, Dataset dataset, @Nullable ReadCache cache) {
         List<byte[]> encoded = request.keys().apply(dataset);
         datasetId = dataset.getId();
         view = request.view();
@@ -34,9 +38,13 @@ final class Batch {
         partitions = new int[keys.length];
         minPositions = new long[keys.length];
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
+        long[] hashes = new long[keys.length];
         for (int i = 0; i < keys.length; i++) {
-            partitions[i] = placement.partition(keys[i]);
+            hashes[i] = KeyHash.of(keys[i]);
+            partitions[i] = placement.partition(keys[i], 0, keys[i].length, hashes[i]);
         }
+        boolean whole = view == null && request.heldPush() == 0;
+        held = cache != null && whole ? new HeldValues(cache, datasetId, keys, hashes) : null;
         Session session = request.session();
         versionFloor = session == null
                 ? floorOf(dataset, request.heldPush())
@@ -74,16 +82,22 @@ final class Batch {
     }
 
     GetRequest requestFor(Part part, long version) {
-        int timeoutMs = (int) (deadlineMs - part.sentMs);
-        if (part.size == keys.length) {
-            return new GetRequest(datasetId, version, keys, minPositions, part.waitMs, view, true, timeoutMs, schemas);
-        }
         byte[][] partKeys = new byte[part.size][];
         long[] partPositions = new long[part.size];
         for (int i = 0; i < part.size; i++) {
             partKeys[i] = keys[part.keys[i]];
             partPositions[i] = minPositions[part.keys[i]];
         }
-        return new GetRequest(datasetId, version, partKeys, partPositions, part.waitMs, view, true, timeoutMs, schemas);
+        return new GetRequest(
+                datasetId,
+                version,
+                partKeys,
+                partPositions,
+                part.waitMs,
+                view,
+                true,
+                (int) (deadlineMs - part.sentMs),
+                schemas,
+                held == null ? GetRequest.NONE_HELD : held.of(part, version));
     }
 }

@@ -35,7 +35,7 @@ final class PartCall {
     }
 
     void send(GetRequest request, long nowMs) {
-        part.peer().inFlight.incrementAndGet();
+        part.peer().sent(nowMs);
         var unused = transport
                 .get(part.peer().address, request, deadlineMs - nowMs)
                 .whenComplete((reply, thrown) -> onEnd(request, reply, thrown));
@@ -71,6 +71,9 @@ final class PartCall {
             peer.suspect(Penalty.DOWN, nowMs);
         }
         if (failure == null && part.waitMs == 0) {
+            if (nowMs - part.sentMs > peer.pace.hiccupMs()) {
+                peer.suspect(Penalty.SLOW, nowMs);
+            }
             peer.pace.record(nowMs - part.sentMs);
         }
     }

@@ -3,8 +3,9 @@ package dev.tarn.client;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * What this client has observed of one server. Any thread may report. Trouble raises the suspicion at once; an answer
- * lowers it to SLOW, and only a probe that is answered in time clears it.
+ * What this client has observed of one server. Any thread may report. Trouble raises the suspicion; an answer lowers it
+ * to SLOW, and only a probe that is answered in time clears it. A hiccup is no trouble: hedges and the count of calls in
+ * flight deal with it, while shunning the server would overload its neighbours.
  */
 final class Peer {
     private static final long MIN_PROBE_GAP_MS = 20;
@@ -17,6 +18,7 @@ final class Peer {
 
     private volatile int suspicion = Penalty.NONE;
     private volatile long heardMs = Long.MIN_VALUE;
+    private volatile long busySinceMs;
     private volatile long shunnedUntilMs = Long.MIN_VALUE;
 
     private volatile long lagsUntilMs = Long.MIN_VALUE;
@@ -42,6 +44,19 @@ final class Peer {
     /** For how long it has said nothing while it owed an answer. */
     long silenceMs(long askedMs, long nowMs) {
         return nowMs - Math.max(heardMs, askedMs);
+    }
+
+    void sent(long nowMs) {
+        if (inFlight.get() == 0) {
+            busySinceMs = nowMs;
+        }
+        inFlight.incrementAndGet();
+    }
+
+    void suspectIfSilent(long nowMs) {
+        if (inFlight.get() > 0 && silenceMs(busySinceMs, nowMs) > pace.hiccupMs()) {
+            suspect(Penalty.SILENT, nowMs);
+        }
     }
 
     void heard(long nowMs) {

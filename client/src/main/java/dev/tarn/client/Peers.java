@@ -75,6 +75,7 @@ final class Peers {
         long nowMs = loop.nowMs();
         synchronized (this) {
             for (Peer peer : byAddress.values()) {
+                peer.suspectIfSilent(nowMs);
                 if (peer.startProbe(nowMs)) {
                     due.add(peer);
                 }

@@ -3,11 +3,11 @@ package dev.tarn.client;
 /** Reasons to prefer another replica. They add up, the lowest sum wins, and no sum rules a replica out. */
 final class Penalty {
     static final int NONE = 0;
-    /** An answer was overdue. */
+    /** An answer took longer than a hiccup explains. */
     static final int SLOW = 1;
     /** It lags badly, is catching up, or is shedding load. */
     static final int SHUNNED = 2;
-    /** An answer is overdue, and nothing else has come from it meanwhile. */
+    /** It owes answers, and has been silent for that long. */
     static final int SILENT = 4;
     /** It is in another region. That outweighs all of the above together, so a hiccup never sends reads abroad. */
     static final int REMOTE = 8;

@@ -39,6 +39,7 @@ final class Reader {
 
     private final ControlView control;
     private final Codings codings;
+    private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
     private final Hasher64 keyHasher;
     private final Map<String, Admission> admissions = new ConcurrentHashMap<>();
@@ -52,6 +53,7 @@ final class Reader {
         this.router = router;
         this.lifetime = lifetime;
         codings = new Codings(loop, transport);
+        ownCache = ReadCache.confirmed(this);
         salts = new AtomicInteger(salt);
         keyHasher = Hashing.komihash5_0(salt);
     }
@@ -108,6 +110,12 @@ final class Reader {
         get.start(loop.nowMs());
     }
 
+    @Nullable
+    ReadCache cacheFor(ReadRequest request) {
+        ReadCache named = request.whole().cache();
+        return named == null ? ownCache : named;
+    }
+
     Admission admissionOf(String dataset) {
         Admission known = admissions.get(dataset);
         return known != null ? known : admissions.computeIfAbsent(dataset, unused -> new Admission(loop));
@@ -150,6 +158,9 @@ final class Reader {
                 : read.freshAsOfMs;
         Answers fetched = new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs);
         CachedRead cached = request.cached();
+        if (cached == null && batch.held != null) {
+            batch.held.update(read);
+        }
         if (cached != null && !cached.agreesWith(fetched)) {
             start(cached.whole, false, false);
             return;

@@ -8,6 +8,9 @@ final class RegionPace {
     /** Two ticks of the clock, so that at least one whole millisecond has passed. */
     private static final long MIN_PATIENCE_MS = 2;
 
+    /** A collection or another thread's time slice holds a healthy server up for less. */
+    private static final long HICCUP_MS = 10;
+
     /** A running estimate of the quantile. Threads may lose each other's updates, which does no harm. */
     private volatile double usualMs;
 
@@ -53,5 +56,10 @@ final class RegionPace {
 
     long patienceMs() {
         return MIN_PATIENCE_MS + (long) (2 * usualMs);
+    }
+
+    /** An answer that takes longer counts against its server. */
+    long hiccupMs() {
+        return HICCUP_MS + patienceMs();
     }
 }

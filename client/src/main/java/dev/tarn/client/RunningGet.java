@@ -38,7 +38,7 @@ final class RunningGet implements Admission.Applicant {
         this.reader = reader;
         this.request = request;
         firstRoute = route;
-        batch = new Batch(request, route.dataset);
+        batch = new Batch(request, route.dataset, reader.cacheFor(request));
         admission = reader.admissionOf(request.dataset());
         get = new BatchGet(batch, route, request.deadlineMs(), admission, salt);
     }

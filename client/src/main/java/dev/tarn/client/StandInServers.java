@@ -25,7 +25,7 @@ final class StandInServers implements Transport {
         try {
             RequestCodec.write(request, wire);
             writeReply(request, wire.clear());
-            return CompletableFuture.completedFuture(ReplyCodec.read(wire, request.keys()));
+            return CompletableFuture.completedFuture(ReplyCodec.read(wire, request));
         } finally {
             wire.release();
         }

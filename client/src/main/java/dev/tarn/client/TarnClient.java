@@ -177,7 +177,7 @@ public final class TarnClient implements AutoCloseable {
      *     about a second, counts toward it
      */
     public ReadCache newCache(long maxBytes, Duration maxLag) {
-        return new ReadCache(reader, maxBytes, maxLag);
+        return ReadCache.answering(reader, maxBytes, maxLag);
     }
 
     public ClusterConfig cluster() {

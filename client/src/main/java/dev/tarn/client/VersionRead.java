@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,7 +92,7 @@ final class VersionRead {
     /** Gives the unsent keys to replicas that they haven't tried. The grace is added to the time that each may take. */
     List<Part> plan(Route route, long nowMs, long deadlineMs, long graceMs, List<RegionPace> unreached, int salt) {
         Cover cover = new Cover(unsent.cardinality(), route.servers, nowMs, deadlineMs, unreached, salt);
-        int waitMs = unsent.intersects(behind) || unsent.intersects(noVersion) ? CATCH_UP_WAIT_MS : 0;
+        int waitMs = unsent.intersects(noVersion) || isBehindNearlyEverywhere() ? CATCH_UP_WAIT_MS : 0;
         for (int key = unsent.nextSetBit(0); key >= 0; key = unsent.nextSetBit(key + 1)) {
             if (answered[key]) {
                 continue;
@@ -120,6 +121,13 @@ final class VersionRead {
             parts.add(part);
         }
         return parts;
+    }
+
+    /** Some replica has shown the session its write, so asking the others first is quicker than waiting at one. */
+    private boolean isBehindNearlyEverywhere() {
+        return unsent.intersects(behind)
+                && behind.stream()
+                        .anyMatch(key -> unsent.get(key) && Long.bitCount(tried[key]) >= States.FEWEST_REPLICAS - 1);
     }
 
     void accept(Part part, GetReply reply) {

@@ -45,6 +45,7 @@ final class FakeNode {
 
     long digest = 7;
     int gets;
+    int confirmedKeys;
     BiFunction<String, Long, byte @Nullable []> values = (key, version) -> (key + "@" + version).getBytes(UTF_8);
 
     int codingCalls;
@@ -97,6 +98,13 @@ final class FakeNode {
                 reply.outcomes()[i] = Outcome.NO_VERSION;
             } else if (request.minPositions()[i] > position) {
                 reply.outcomes()[i] = Outcome.BEHIND;
+            } else if (request.held().length > 0
+                    && request.held()[i] != null
+                    && request.held()[i].position() == position) {
+                confirmedKeys++;
+                reply.values()[i] = request.held()[i].copy();
+                reply.outcomes()[i] = Outcome.FOUND;
+                reply.positions()[i] = position;
             } else {
                 reply.values()[i] = values.apply(new String(request.keys()[i], UTF_8), request.version());
                 reply.outcomes()[i] = reply.values()[i] == null ? Outcome.ABSENT : Outcome.FOUND;

@@ -61,7 +61,7 @@ abstract class Request<R> extends CompletableFuture<R> {
                 if (type != Frames.GET) {
                     throw Frames.toException(Frames.parse(Reply.parser(), body).getFailure());
                 }
-                return ReplyCodec.read(body, get.keys());
+                return ReplyCodec.read(body, get);
             }
         };
     }

@@ -63,6 +63,7 @@ public final class RpcServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        Sockets.preferCubic(channel);
                         Services allowed = tls == null ? services : services.behind(tls, channel);
                         channel.pipeline().addLast(new ServedConnection(cluster.id(), allowed, channel, capacity));
                     }

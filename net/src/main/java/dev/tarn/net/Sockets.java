@@ -1,5 +1,7 @@
 package dev.tarn.net;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -11,11 +13,18 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's epoll transport on Linux, and its portable one elsewhere. */
 public final class Sockets {
+    private static final byte[] CUBIC = "cubic".getBytes(StandardCharsets.US_ASCII);
+    private static final RawUnixChannelOption TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CUBIC.length);
+
     private Sockets() {}
 
     public static EventLoopGroup eventLoops(String name, int threads) {
@@ -31,6 +40,20 @@ public final class Sockets {
 
     public static Class<? extends ServerSocketChannel> serverChannel() {
         return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    /**
+     * BBR paces a connection's packets with timers, which holds large replies back and costs the sender's core. Where the
+     * system doesn't allow Cubic, its own choice stays.
+     */
+    static void preferCubic(Channel channel) {
+        if (channel instanceof EpollSocketChannel) {
+            try {
+                channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));
+            } catch (ChannelException refused) {
+                // Only speed depends on it.
+            }
+        }
     }
 
     public static void stop(EventLoopGroup loops) {

@@ -86,16 +86,8 @@ class ColdReadTest {
 
     private void assertSetAsideOnce(String key, byte[] expected) {
         List<CompletableFuture<GetReply>> replies = server.serveTogether(Stream.of(key, STREAMED)
-                .map(text -> new GetRequest(
-                        Rig.DATASET,
-                        1,
-                        new byte[][] {text.getBytes(UTF_8)},
-                        new long[1],
-                        0,
-                        null,
-                        true,
-                        GetRequest.NO_TIMEOUT,
-                        0))
+                .map(text -> new GetRequest(Rig.DATASET, 1, new byte[][] {text.getBytes(UTF_8)}, new long[1], 0, null)
+                        .checkedByCaller())
                 .toList());
         assertThat(replies.get(0)).isNotDone();
         assertThat(replies.get(1).resultNow().values()[0]).isEqualTo(value(2));

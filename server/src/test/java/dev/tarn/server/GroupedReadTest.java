@@ -57,7 +57,17 @@ class GroupedReadTest {
         byte[][] encoded = Arrays.stream(keys)
                 .mapToObj(key -> KEYS.get(key).getBytes(UTF_8))
                 .toArray(byte[][]::new);
-        return new GetRequest(dataset, version, encoded, positions, 500, null, asStored, GetRequest.NO_TIMEOUT, 0);
+        return new GetRequest(
+                dataset,
+                version,
+                encoded,
+                positions,
+                500,
+                null,
+                asStored,
+                GetRequest.NO_TIMEOUT,
+                0,
+                GetRequest.NONE_HELD);
     }
 
     private static List<String> texts(GetReply reply) {

@@ -156,8 +156,8 @@ final class TestServer implements Transport {
 
     CompletableFuture<GetReply> read(long version, String key, long minPosition, int waitMs, @Nullable View view) {
         byte[][] keys = {key.getBytes(UTF_8)};
-        GetRequest get = new GetRequest(
-                Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view, true, GetRequest.NO_TIMEOUT, 0);
+        GetRequest get =
+                new GetRequest(Rig.DATASET, version, keys, new long[] {minPosition}, waitMs, view).checkedByCaller();
         // As a client does.
         return serve(get)
                 .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT
@@ -190,7 +190,7 @@ final class TestServer implements Transport {
             @Override
             public void reply(ByteBuf allocated) {
                 try {
-                    reply.complete(ReplyCodec.read(allocated, get.keys()));
+                    reply.complete(ReplyCodec.read(allocated, get));
                 } catch (TarnException damaged) {
                     fail(damaged);
                 }

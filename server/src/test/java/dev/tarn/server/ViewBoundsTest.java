@@ -51,7 +51,16 @@ class ViewBoundsTest {
         byte[][] keys = new byte[times][];
         Arrays.fill(keys, KEY.getBytes(UTF_8));
         return new GetRequest(
-                Rig.DATASET, 1, keys, new long[times], 0, new View.Fields(ENDS), true, GetRequest.NO_TIMEOUT, schemas);
+                Rig.DATASET,
+                1,
+                keys,
+                new long[times],
+                0,
+                new View.Fields(ENDS),
+                true,
+                GetRequest.NO_TIMEOUT,
+                schemas,
+                GetRequest.NONE_HELD);
     }
 
     private void assertFails(GetRequest request, ErrorCode code) {

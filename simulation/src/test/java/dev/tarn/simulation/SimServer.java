@@ -118,7 +118,7 @@ final class SimServer extends SimNode {
             @Override
             public void reply(ByteBuf allocated) {
                 try {
-                    reply.complete(ReplyCodec.read(allocated, request.keys()));
+                    reply.complete(ReplyCodec.read(allocated, request));
                 } catch (TarnException damaged) {
                     fail(damaged);
                 }

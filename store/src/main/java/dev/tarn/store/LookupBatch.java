@@ -41,6 +41,9 @@ public final class LookupBatch {
         LOADING
     }
 
+    /** For {@link #setConditions}. */
+    public static final long NOT_HELD = -1;
+
     /** Past this much of an entry, the processor's own prefetcher has caught on. */
     static final int TOUCH_BYTES = 1100;
     /** More would push the first ones out of the cache again. */
@@ -95,6 +98,22 @@ public final class LookupBatch {
     public int add(
             byte[] keyBytes, int start, int length, long hash, StreamStore stream, @Nullable Base base, long cut) {
         return add(keyBytes, start, length, hash, new Source(stream, base, cut));
+    }
+
+    /**
+     * For a key that has been added.
+     *
+     * @param shownBelow its writes from this offset on may be left out. The store must have been complete there
+     * @param heldPosition one past the offset of the plain put whose value the caller has, 0 for the pushed value, or
+     *     {@link #NOT_HELD}. The indexes alone then tell whether that is still the key's
+     */
+    public void setConditions(int key, long shownBelow, long heldPosition) {
+        probes[key].setConditions(shownBelow, heldPosition);
+    }
+
+    /** Whether a located key still has the value that the caller holds. If so, don't read it. */
+    public boolean isUnchanged(int key) {
+        return probes[key].stop == Stop.UNCHANGED;
     }
 
     private void grow() {
@@ -279,7 +298,7 @@ public final class LookupBatch {
         }
         return switch (probe.stop) {
             case ABSENT -> Result.ABSENT;
-            case CLOSED, COLD_INDEX -> Result.CLOSED;
+            case CLOSED, COLD_INDEX, UNCHANGED -> Result.CLOSED;
             default -> Result.CORRUPT;
         };
     }

@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import dev.tarn.protocol.batch.EntryLayout;
+import dev.tarn.store.Overwrites.Earlier;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ final class Probe {
         STREAM_ENTRY,
         BASE_ENTRY,
         ABSENT,
+        /** The caller holds the value already. */
+        UNCHANGED,
         CORRUPT,
         CLOSED,
         /** The walk would go on in a part of the base's index that is not in memory. */
@@ -37,6 +40,8 @@ final class Probe {
     private @Nullable Source source;
     private @Nullable Mapping mapping;
     private long indexHash;
+    private long shownBelow;
+    private long heldPosition;
     /** Of the base that the walk is in. */
     private @Nullable SealedBase base;
 
@@ -48,6 +53,13 @@ final class Probe {
         this.keyLength = keyLength;
         this.hash = hash;
         this.source = source;
+        shownBelow = Long.MAX_VALUE;
+        heldPosition = LookupBatch.NOT_HELD;
+    }
+
+    void setConditions(long shownBelow, long heldPosition) {
+        this.shownBelow = shownBelow;
+        this.heldPosition = heldPosition;
     }
 
     /** Lets go of the stores, so that an idle batch keeps no old index alive. */
@@ -117,8 +129,10 @@ final class Probe {
     }
 
     void prefetchBaseSlot(Prefetcher prefetcher) {
-        prefetchSlot(source().first, prefetcher);
-        prefetchSlot(source().second, prefetcher);
+        if (heldPosition != 0) {
+            prefetchSlot(source().first, prefetcher);
+            prefetchSlot(source().second, prefetcher);
+        }
     }
 
     private void prefetchSlot(@Nullable SealedBase in, Prefetcher prefetcher) {
@@ -158,10 +172,12 @@ final class Probe {
      * @param wary whether to end at COLD_INDEX rather than wait for the disk
      */
     void startInBase(boolean wary) {
-        if (source().isReadable()) {
-            enter(source().first, wary);
-        } else {
+        if (!source().isReadable()) {
             end(Stop.CLOSED);
+        } else if (heldPosition == 0 && source().checkpoint == null) {
+            end(Stop.UNCHANGED);
+        } else {
+            enter(source().first, wary);
         }
     }
 
@@ -212,19 +228,32 @@ final class Probe {
             StreamIndex ofDeltas = table.index();
             int delta = ofDeltas.find(table.hasher.ofKey(keyBytes(), keyStart, keyLength), (int) hash);
             if (delta != StreamIndex.NONE && ofDeltas.offset(delta) > offset) {
-                stopInStream(table, ofDeltas, delta);
+                stopInStream(table, ofDeltas.location(delta), ofDeltas.size(delta));
                 return true;
             }
         }
+        StreamTable table = source().stream.table();
+        // Deltas can't be taken back, and compaction may have dropped what was overwritten.
+        Earlier earlier = offset >= shownBelow && deltas == null ? table.overwrites.before(offset, shownBelow) : null;
+        if (earlier != null && (earlier.offset() < cut() || table.segment(earlier.location()) != null)) {
+            return stopAt(table, earlier.offset(), earlier.location(), earlier.size());
+        }
+        return offset >= cut() && stopAt(table, offset, index.location(found), index.size(found));
+    }
+
+    private boolean stopAt(StreamTable table, long offset, long location, int sizeHint) {
         if (offset < cut()) {
             return false;
         }
-        stopInStream(source().stream.table(), index, found);
+        if (offset + 1 == heldPosition && source().isReadable()) {
+            end(Stop.UNCHANGED);
+        } else {
+            stopInStream(table, location, sizeHint);
+        }
         return true;
     }
 
-    private void stopInStream(StreamTable table, StreamIndex index, int found) {
-        long location = index.location(found);
+    private void stopInStream(StreamTable table, long location, int sizeHint) {
         Segment segment = table.segment(location);
         if (!source().isReadable()) {
             end(Stop.CLOSED);
@@ -238,7 +267,7 @@ final class Probe {
         mapping = segment.mapping();
         fileBytes = segment.file.size();
         position = Segment.position(location);
-        size = (int) Math.min(Math.max(index.size(found), StreamLayout.ENTRY.headerBytes()), fileBytes - position);
+        size = (int) Math.min(Math.max(sizeHint, StreamLayout.ENTRY.headerBytes()), fileBytes - position);
         if (size < StreamLayout.ENTRY.headerBytes()) {
             end(Stop.CORRUPT);
         }

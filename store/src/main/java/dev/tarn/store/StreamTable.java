@@ -3,6 +3,7 @@ package dev.tarn.store;
 import static dev.tarn.store.StreamIndex.NONE;
 
 import com.google.common.collect.ImmutableList;
+import dev.tarn.store.Overwrites.Earlier;
 import dev.tarn.store.StreamEntry.Identity;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamTable {
     final IndexHasher hasher;
+    final Overwrites overwrites = new Overwrites();
 
     private volatile StreamIndex index;
     private volatile ImmutableList<Segment> segments = ImmutableList.of();
@@ -140,17 +142,23 @@ final class StreamTable {
         byte[] bytes = chunk.bytes();
         segment.summary = segment.summary.then(chunk);
         chunk.visit((start, size) -> {
-            if (StreamLayout.kind(bytes, start).identity != Identity.NONE) {
+            Identity identity = StreamLayout.kind(bytes, start).identity;
+            if (identity != Identity.NONE) {
                 long offset = StreamLayout.offset(bytes, start);
-                put(
-                        hasher.ofEntry(bytes, start),
-                        IndexHasher.check(bytes, start),
-                        size,
-                        offset,
-                        segment,
-                        position + start);
+                long hash = hasher.ofEntry(bytes, start);
+                int check = IndexHasher.check(bytes, start);
+                if (identity == Identity.KEY) {
+                    overwrites.note(indexed(index.find(hash, check), offset));
+                }
+                put(hash, check, size, offset, segment, position + start);
             }
         });
+    }
+
+    private Earlier indexed(int slot, long overwrittenBy) {
+        return slot == NONE
+                ? new Earlier(overwrittenBy, -1, 0, 0)
+                : new Earlier(overwrittenBy, index.offset(slot), index.location(slot), index.size(slot));
     }
 
     void put(long hash, int check, int size, long offset, Segment segment, long position) {

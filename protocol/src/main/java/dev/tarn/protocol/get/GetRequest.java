@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     with CORRUPT if one is not right; ask again {@link #checkedByServer}, which lets the server find and repair it
  * @param timeoutMs after this long nobody waits for the reply
  * @param schemas how many of the dataset's schemas the server must know, for the view to mean what the caller meant
+ * @param held per key; empty if the caller holds nothing
  */
 public record GetRequest(
         long datasetId,
@@ -22,17 +23,26 @@ public record GetRequest(
         @Nullable View view,
         boolean asStored,
         int timeoutMs,
-        int schemas) {
+        int schemas,
+        @Nullable HeldValue[] held) {
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
+
+    @SuppressWarnings("MutablePublicArray")
+    public static final HeldValue[] NONE_HELD = {};
 
     /** A request whose entries the server checks. */
     public GetRequest(
             long datasetId, long version, byte[][] keys, long[] minPositions, int waitMs, @Nullable View view) {
-        this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0);
+        this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0, NONE_HELD);
+    }
+
+    /** The same request, for entries as they are stored. */
+    public GetRequest checkedByCaller() {
+        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, true, timeoutMs, schemas, held);
     }
 
     public GetRequest checkedByServer() {
-        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas);
+        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas, held);
     }
 }

@@ -6,6 +6,7 @@ import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire form of a {@link GetReply}, big-endian:
@@ -16,7 +17,7 @@ import io.netty.buffer.ByteBufUtil;
  * </pre>
  *
  * The entries are as a server stores them. An answer whose outcome is 5 or 6 has no value, and stands for the next
- * entry: one of a base, or of a stream store. Its length is the entry's.
+ * entry: one of a base, or of a stream store. Its length is the entry's. Outcome 7 stands for the value that the caller holds.
  */
 public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;
@@ -24,6 +25,7 @@ public final class ReplyCodec {
 
     private static final int BASE_ENTRY = 5;
     private static final int STREAM_ENTRY = 6;
+    private static final int UNCHANGED = 7;
     private static final int HAS_POSITION = 8;
     private static final int LENGTH_SHIFT = 4;
     /** An outcome's code is its index here. */
@@ -45,6 +47,10 @@ public final class ReplyCodec {
         out.writeInt(entryBytes << LENGTH_SHIFT | (BASE_ENTRY + inStream));
     }
 
+    public static void writeUnchanged(ByteBuf out) {
+        out.writeInt(UNCHANGED);
+    }
+
     /** The caller writes the value next. */
     @SuppressWarnings("EnumOrdinal")
     public static void writeAnswerHead(ByteBuf out, Outcome outcome, long position, int valueLength) {
@@ -57,15 +63,15 @@ public final class ReplyCodec {
     }
 
     /** Throws CORRUPT if the reply is malformed, or has an entry that is damaged or another key's. */
-    public static GetReply read(ByteBuf in, byte[][] keys) {
+    public static GetReply read(ByteBuf in, GetRequest request) {
         try {
-            return readUnchecked(in, keys);
+            return readUnchecked(in, request.keys(), request.held());
         } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
             throw new TarnException(ErrorCode.CORRUPT, "The get reply is malformed", e);
         }
     }
 
-    private static GetReply readUnchecked(ByteBuf in, byte[][] keys) {
+    private static GetReply readUnchecked(ByteBuf in, byte[][] keys, @Nullable HeldValue[] held) {
         long currentVersion = in.readLong();
         int lagMs = in.readInt();
         int count = in.readInt();
@@ -85,6 +91,16 @@ public final class ReplyCodec {
                 outcomes[i] = Outcome.FOUND;
                 values[i] = entries.next(keys[i], length, code == STREAM_ENTRY);
                 positions[i] = entries.position();
+                continue;
+            }
+            if (code == UNCHANGED) {
+                HeldValue value = held[i];
+                if (value == null) {
+                    throw new TarnException(ErrorCode.CORRUPT, "The get reply confirms a value that was not named");
+                }
+                outcomes[i] = Outcome.FOUND;
+                values[i] = value.copy();
+                positions[i] = value.position();
                 continue;
             }
             outcomes[i] = OUTCOMES[code];

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The wire form of a {@link GetRequest}, big-endian:
  *
  * <pre>
- * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* [timeoutMs:4 schemas:4]
+ * request = dataset:8 version:8 waitMs:4 asStored:1 count:4 viewLength:4 view key* [timeoutMs:4 schemas:4 held*]
  * key     = length:2 [minPosition:8] bytes     the length's top bit says whether a position follows
+ * held    = key:2 position:6                   the key by its index
  * </pre>
  *
  * Release 0.1.0 neither sends nor reads anything after the keys.
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestCodec {
     private static final int HEADER_BYTES = 29;
     private static final int HAS_POSITION = 0x8000;
+    private static final int HELD_POSITION_BITS = 48;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final byte FIELDS = 0;
     private static final byte SCORE = 1;
@@ -34,6 +36,7 @@ public final class RequestCodec {
     private int[] keyOffsets = new int[0];
     private int[] keyLengths = new int[0];
     private long[] minPositions = new long[0];
+    private long[] heldPositions = new long[0];
     private long datasetId;
     private long version;
     private int waitMs;
@@ -61,6 +64,13 @@ public final class RequestCodec {
             out.writeBytes(keys[i]);
         }
         out.writeInt(request.timeoutMs()).writeInt(request.schemas());
+        @Nullable HeldValue[] held = request.held();
+        for (int i = 0; i < held.length; i++) {
+            HeldValue value = held[i];
+            if (value != null) {
+                out.writeLong((long) i << HELD_POSITION_BITS | value.position());
+            }
+        }
     }
 
     /** Without reading the rest. A request that is too short to say gives 0, which is no dataset's id. */
@@ -86,6 +96,10 @@ public final class RequestCodec {
             readKeys();
             timeoutMs = body.hasRemaining() ? body.getInt() : GetRequest.NO_TIMEOUT;
             schemas = body.hasRemaining() ? body.getInt() : 0;
+            while (body.hasRemaining()) {
+                long held = body.getLong();
+                heldPositions[(int) (held >>> HELD_POSITION_BITS)] = held & ((1L << HELD_POSITION_BITS) - 1);
+            }
         } catch (TarnException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -111,10 +125,12 @@ public final class RequestCodec {
             keyOffsets = new int[count];
             keyLengths = new int[count];
             minPositions = new long[count];
+            heldPositions = new long[count];
         }
         for (int i = 0; i < count; i++) {
             int header = Short.toUnsignedInt(body.getShort());
             minPositions[i] = (header & HAS_POSITION) == 0 ? 0 : body.getLong();
+            heldPositions[i] = -1;
             keyLengths[i] = header & ~HAS_POSITION;
             keyOffsets[i] = body.position();
             Limits.check("A key's size in bytes", keyLengths[i], Limits.KEY_BYTES);
@@ -174,6 +190,11 @@ public final class RequestCodec {
 
     public long minPosition(int key) {
         return minPositions[key];
+    }
+
+    /** That of the key's {@link HeldValue}, or -1. */
+    public long heldPosition(int key) {
+        return heldPositions[key];
     }
 
     private static ByteBuf encode(View view) {

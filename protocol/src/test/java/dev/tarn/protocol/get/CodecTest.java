@@ -52,7 +52,7 @@ class CodecTest {
 
     @Test
     void repliesSurviveTheWire() {
-        GetReply reply = ReplyCodec.read(reply(), KEYS);
+        GetReply reply = ReplyCodec.read(reply(), get(KEYS));
         assertThat(reply.lagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);
         assertThat(reply.outcomes()).containsExactly(Outcome.FOUND, Outcome.ABSENT, Outcome.BEHIND);
         assertThat(reply.values()).isDeepEqualTo(new byte[][] {KEYS[0], null, null});
@@ -72,7 +72,7 @@ class CodecTest {
         ByteBuf out = Unpooled.buffer();
         ReplyCodec.writeHeader(out, 4, 0, 1, entry.length);
         ReplyCodec.writeEntryHead(out.writeBytes(entry), entry.length, layout.headerBytes());
-        return ReplyCodec.read(out, new byte[][] {key});
+        return ReplyCodec.read(out, get(key));
     }
 
     @Test
@@ -110,12 +110,16 @@ class CodecTest {
                 if (round % 2 == 0) {
                     new RequestCodec().read(bytes);
                 } else {
-                    ReplyCodec.read(bytes, KEYS);
+                    ReplyCodec.read(bytes, get(KEYS));
                 }
             } catch (TarnException expected) {
                 refused++;
             }
         }
         assertThat(refused).isBetween(10_000, 19_999);
+    }
+
+    private static GetRequest get(byte[]... keys) {
+        return new GetRequest(7, 3, keys, new long[keys.length], 0, null);
     }
 }

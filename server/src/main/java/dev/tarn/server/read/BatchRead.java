@@ -80,7 +80,7 @@ final class BatchRead {
     }
 
     /** Decides which keys can be answered here, and adds them to the look-ups. */
-    void admit() {
+    void admit(long nowMs) {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
@@ -97,15 +97,15 @@ final class BatchRead {
         }
         first = lookups.count();
         for (int key = 0; key < request.count(); key++) {
-            slots[key] = admit(key);
+            slots[key] = admit(key, nowMs);
         }
         end = lookups.count();
     }
 
-    private int admit(int key) {
+    private int admit(int key, long nowMs) {
         int partition = source().placement()
                 .partition(request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key]);
-        Held held = partitions.find(source(), partition, request.version());
+        Held held = partitions.find(source(), partition, request.version(), nowMs);
         if (held == null) {
             return refused(partitions.refusal());
         }
@@ -115,8 +115,13 @@ final class BatchRead {
         }
         replicas[key] = held;
         freshAsOfMs = Math.min(freshAsOfMs, held.freshAsOfMs());
-        return lookups.add(
+        int lookup = lookups.add(
                 request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
+        // A streamed value that expires changes while its position stays.
+        long heldPosition =
+                source().expires() && request.heldPosition(key) > 0 ? LookupBatch.NOT_HELD : request.heldPosition(key);
+        lookups.setConditions(lookup, Math.max(needed, held.shownBelow()), heldPosition);
+        return lookup;
     }
 
     private int refuseAsBehind(Held held, long needed) {
@@ -199,6 +204,8 @@ final class BatchRead {
             int slot = slots[key];
             if (slot < 0) {
                 ReplyCodec.writeAnswerHead(out, OUTCOMES[~slot], 0, 0);
+            } else if (lookups.isUnchanged(slot)) {
+                ReplyCodec.writeUnchanged(out);
             } else if (storedBytes > 0 && copier.copiedBytes(slot) > 0) {
                 ReplyCodec.writeEntryHead(out, copier.copiedBytes(slot), copier.headerBytes(slot));
             } else {

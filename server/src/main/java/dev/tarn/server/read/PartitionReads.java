@@ -4,6 +4,7 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.server.replica.Shown;
 import dev.tarn.store.Source;
 import dev.tarn.store.StreamState;
 import java.util.ArrayList;
@@ -15,9 +16,18 @@ import org.jspecify.annotations.Nullable;
  * are noted before any key is looked up. Both only grow, so what they promise holds for the answers.
  */
 final class PartitionReads {
-    /** @param source where its keys are looked up */
+    /**
+     * @param shownBelow later writes are left out, unless the session asks for them
+     * @param source where its keys are looked up
+     */
     record Held(
-            int partition, Replica replica, HeldVersion version, StreamState state, long freshAsOfMs, Source source) {}
+            int partition,
+            Replica replica,
+            HeldVersion version,
+            StreamState state,
+            long shownBelow,
+            long freshAsOfMs,
+            Source source) {}
 
     private static final int RECENT = 128;
 
@@ -29,9 +39,9 @@ final class PartitionReads {
 
     /** Null if this server can't read the partition at that version; {@link #refusal} then says why. */
     @Nullable
-    Held find(DatasetView dataset, int partition, long version) {
+    Held find(DatasetView dataset, int partition, long version, long nowMs) {
         Held known = recent[partition & (RECENT - 1)];
-        return known != null && known.partition == partition ? known : open(dataset, partition, version);
+        return known != null && known.partition == partition ? known : open(dataset, partition, version, nowMs);
     }
 
     Outcome refusal() {
@@ -46,15 +56,16 @@ final class PartitionReads {
         held.clear();
     }
 
-    private @Nullable Held open(DatasetView dataset, int partition, long number) {
+    private @Nullable Held open(DatasetView dataset, int partition, long number, long nowMs) {
         refusal = Outcome.NOT_SERVING;
         Replica replica = dataset.replica(partition);
-        if (replica == null) {
+        // Not sooner, or one that has just caught up would show where it came from.
+        if (replica == null || !replica.serving()) {
             return null;
         }
-        long freshAsOfMs = replica.freshAsOfMs();
+        Shown shown = replica.shown(nowMs);
         StreamState state = replica.stream().state();
-        if (!replica.serving()) {
+        if (!state.complete()) {
             return null;
         }
         HeldVersion version = replica.version(number);
@@ -63,7 +74,9 @@ final class PartitionReads {
             return null;
         }
         Source source = version.layers().source();
-        Held opened = new Held(partition, replica, version, state, freshAsOfMs, source);
+        // An earlier write could have expired by now, though a later one renewed it in time.
+        long shownBelow = dataset.expires() ? Long.MAX_VALUE : Math.max(shown.position(), state.completeAt());
+        Held opened = new Held(partition, replica, version, state, shownBelow, shown.freshAsOfMs(), source);
         recent[partition & (RECENT - 1)] = opened;
         held.add(opened);
         return opened;

@@ -28,6 +28,8 @@ final class ReadGroup {
     /** When the first member came. */
     long startNanos;
 
+    long startMs;
+
     Lane lane = Lane.NETWORK;
 
     private final Catalog catalog;

@@ -76,6 +76,7 @@ public final class ReadService implements GetService {
         }
         if (group.size() == 0) {
             group.startNanos = meters.nanoTime();
+            group.startMs = loop.nowMs();
         }
         join(group, request, exchange);
         if (alone || group.isFull()) {
@@ -90,7 +91,7 @@ public final class ReadService implements GetService {
             if (!quotas.admit(read.dataset(), loop)) {
                 throw shed("The dataset is over its read quota");
             }
-            read.admit();
+            read.admit(group.startMs);
         } catch (RuntimeException e) {
             group.remove(group.size() - 1);
             exchange.fail(TarnException.from(e));
@@ -217,7 +218,7 @@ public final class ReadService implements GetService {
                     }
                     BatchRead read = group.add();
                     read.parse(request, exchange);
-                    read.admit();
+                    read.admit(loop.nowMs());
                     group.lookups.locate(Care.LOADING);
                     meters.coldKeys.increment(group.lookups.loadedKeys());
                     ReadService.this.answer(group, loop.nowMs());

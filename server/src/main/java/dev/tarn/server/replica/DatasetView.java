@@ -66,6 +66,11 @@ public final class DatasetView {
                 : currentVersion;
     }
 
+    /** Whether streamed writes have a time to live. */
+    public boolean expires() {
+        return dataset.getSpec().getTtlMs() > 0;
+    }
+
     public int partitions() {
         return replicas.length;
     }

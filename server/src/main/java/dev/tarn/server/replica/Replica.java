@@ -16,6 +16,7 @@ public final class Replica {
     private volatile HeldVersion[] versions = {};
     private volatile boolean caughtUp;
     private volatile boolean stopped;
+    private volatile Shown shown = Shown.NOTHING;
 
     /** Damage in a base or, if that is null, in the stream store. */
     public record Damage(Replica replica, @Nullable Base base, String cause) {}
@@ -56,6 +57,18 @@ public final class Replica {
      */
     public long freshAsOfMs() {
         return freshness.asOfMs();
+    }
+
+    /** Ask before the look-up that it is to describe. Threads may lose each other's updates, which does no harm. */
+    @SuppressWarnings("ReferenceEquality")
+    public Shown shown(long nowMs) {
+        Shown before = shown;
+        long freshAsOfMs = freshAsOfMs();
+        Shown now = before.at(nowMs, stream.state().position(), freshAsOfMs);
+        if (now != before) {
+            shown = now;
+        }
+        return now;
     }
 
     /** Stops it at once. Its stream store is then discarded, and copied again. */
