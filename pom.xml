@@ -28,6 +28,7 @@
     <module>spark</module>
     <module>input</module>
     <module>broker</module>
+    <module>log-faults</module>
     <module>store</module>
     <module>server</module>
     <module>controller</module>

@@ -26,7 +26,7 @@ class DiskTest {
 
     @BeforeEach
     void join(@TempDir Path root) throws Exception {
-        cluster = LogCluster.config(root, 12000, 3);
+        cluster = LogNodes.cluster(root, 12000, 3);
         node = cluster.nodes().getFirst();
         stamp = Files.createDirectories(Path.of(node.dir())).resolve("stamp");
         disk = open();

@@ -26,7 +26,7 @@ class JudgeTest {
     private static final long TICK = 100;
     private static final long FOREVER = Long.MAX_VALUE;
 
-    private final ClusterConfig cluster = LogCluster.config(Path.of("unused"), 12000, 4);
+    private final ClusterConfig cluster = LogNodes.cluster(Path.of("unused"), 12000, 4);
     private final Map<NodeConfig, DiskReport> reports = new LinkedHashMap<>();
 
     @Test

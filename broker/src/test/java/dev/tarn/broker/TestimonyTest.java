@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TestimonyTest {
-    private final KafkaLayout layout = new KafkaLayout(LogCluster.config(Path.of("unused"), 12000, 3));
+    private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
     private final List<NodeConfig> servers = Stream.of("east1", "east2", "east3", "west1")
             .map(name -> new NodeConfig(name, Role.SERVER, name.substring(0, 4), name, name, name, 1, name))
             .toList();

@@ -1,4 +1,4 @@
-/* The guard (Judge, Guard, Testimony, Repairs) over Kafka's rules for one partition. GuardModelTest checks it.
+/* The guard (Judge, Guard, Testimony, Repairs) over Kafka's rules for one partition. GuardModelIT checks it.
  *
  * Nodes 0 to 2 vote, one in each region. With NON_VOTER, region 0's copy is on node 3, which doesn't.
  * Any node may crash at any time. FAULTS times a stopped node's disk fails, in one region at a time: it comes back

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches every state of the guard's model with Spin. {@code -Dtarn.faults=2} takes minutes, and 8 GB. */
-class GuardModelTest {
+class GuardModelIT {
     private static final int FAULTS = Integer.getInteger("tarn.faults", 1);
 
     @TempDir
@@ -39,7 +39,7 @@ class GuardModelTest {
 
     private String check(String variant) throws IOException, InterruptedException {
         return run("spin -DFAULTS=" + FAULTS + " " + variant
-                + " -a guard.pml && gcc -O1 -w -DSAFETY -o pan pan.c && ./pan -E -m1000000");
+                + " -a guard.pml && gcc -O2 -w -DSAFETY -o pan pan.c && ./pan -E -m1000000 -w26");
     }
 
     private String run(String script) throws IOException, InterruptedException {
