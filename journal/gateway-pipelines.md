@@ -17,7 +17,13 @@ HTTP requests are batches already and simply run in turn.
 once, ahead of the answers to earlier pipelined requests, and a client could take that 4xx for an earlier write's.
 
 **MULTI.** An error for `MULTI` alone is not enough. Clients send the whole transaction without waiting, so its writes
-would be saved while the caller is told that it failed. Writes are refused until `EXEC` or `DISCARD`.
+would be saved while the caller is told that it failed. Running them all would let a reader see half
+of a `DEL` and `HSET`, which is the very thing that `MULTI` is used against. So a transaction takes reads, or one write of one
+key, and anything else ends in `EXECABORT`.
+
+**HDEL.** Setting fields to null would create an absent key's record. Reading first, and doing nothing on an absent key, would
+lose the delete when another pooled connection has just written the key. So an absent key is read again until the answer's lag
+reaches back to the command's arrival.
 
 **Memory.** The first budget counted requests and rendered replies. Forty concurrent reads of one 16 MiB value still ran a
 gateway with a 400 MB heap out of memory. Counting values as they arrive, and rendering off the heap, was not enough

@@ -68,6 +68,10 @@ With two of three log nodes paused for 11.5 s, 45 requests of 500 KB each went t
 each, 34 were saved, and 11 were refused as `OVERLOADED` and later read as absent. `tarn write` and `tarn ingest` each saved all
 4,000 rows of 50 KB through the same pause.
 
+The line and its counts were first two classes, with atomics and no lock on the usual path. Room was checked and taken in two
+steps, so callers on several threads could pass the limit together. They are now one queue under one lock, which is held only
+to count. The rates above were measured before that change.
+
 ## A hot key
 
 | Option | Result |

@@ -111,3 +111,39 @@ def test_one_call_reads_several_datasets_in_their_sessions(client: tarn.Client, 
     assert second.arrays["value"].tolist() == [b"\x00", None]
     with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
         client.get_tables([(numbers, [1], None), (client.records("missing"), [1], None)])
+
+
+def test_counters_and_lists_merge_and_a_repeat_counts_once(client: tarn.Client, create: Create) -> None:
+    recent = ["null", {"type": "array", "items": "long"}]
+    rows = client.records(create(id="long", views=["null", "long"], recent=recent)).session()
+    rows.add(1, {"views": 2}, id="a", at=datetime.now(timezone.utc))
+    rows.add(1, {"views": 2}, id="a")
+    rows.write([tarn.Add(1, {"views": -5}), tarn.Append(1, {"recent": [1, 2]}, 3)])
+    rows.append(1, {"recent": np.array([3, 4])}, keep_last=3)
+    assert rows.get(1).value == {"views": -3, "recent": [2, 3, 4]}
+    with pytest.raises(tarn.TarnError, match="offset"):
+        rows.add(1, {"views": 1}, at=datetime(2026, 1, 1))
+
+
+def test_a_late_write_loses_to_a_newer_row_or_delete(client: tarn.Client, create: Create) -> None:
+    rows = client.records(create("--order-by=at", id="long", at=logical("long", "timestamp-millis"))).session()
+    days = [datetime(2026, 1, day, tzinfo=timezone.utc) for day in (1, 2, 3)]
+    rows.write([tarn.Put(1, {"at": days[1]}), tarn.Put(1, {"at": days[0]}), tarn.Put(2, {"at": days[0]})])
+    rows.delete(2, at=days[2])
+    rows.put(2, {"at": days[1]})
+    assert rows.get_many([1, 2]).values == [{"at": "2026-01-02T00:00:00Z"}, None]
+
+
+def test_a_dataset_is_defined_once_and_dropped(client: tarn.Client) -> None:
+    rows = client.records("python-defined")
+    schema = {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "int"}]}
+    rows.define(["id"], schema, partitions=1)
+    session = rows.session()
+    session.put(1, {"n": 1})
+    rows.define(["id"], schema)
+    assert session.get(1).value == {"n": 1}
+    with pytest.raises(tarn.TarnError, match="CONFLICT"):
+        rows.define(["n"], schema)
+    rows.drop()
+    with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
+        rows.drop()

@@ -4,11 +4,12 @@ import base64
 import json
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._errors import TarnError
-from ._types import Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
+from ._types import Add, Append, Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
 from ._values import to_base64, to_json
 
 T = TypeVar("T")
@@ -16,6 +17,10 @@ Document = dict[str, Any]
 
 JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
+
+_ON_THE_DATASET = {"define": "PUT", "drop": "DELETE"}
+# The member by which a gateway's answer is known, where it isn't "session".
+_SESSIONLESS = {"define": "dataset", "drop": "deleted", "cut": "cut"}
 
 
 @dataclass(frozen=True)
@@ -27,6 +32,10 @@ class Call(Generic[T]):
     body: Document
     parse: Callable[[Document], T]
     accept: str = JSON
+
+    @property
+    def takes_session(self) -> bool:
+        return self.action not in _SESSIONLESS
 
     def then(self, change: Callable[[T], Any]) -> "Call[Any]":
         return Call(self.dataset, self.action, self.body, lambda reply: change(self.parse(reply)), self.accept)
@@ -41,11 +50,15 @@ class Request:
 
     @property
     def writes(self) -> bool:
-        return self.calls[0].action == "write"
+        return self.calls[0].action in ("write", "drop")
+
+    def method(self) -> str:
+        return _ON_THE_DATASET.get(self.calls[0].action, "POST")
 
     def path(self) -> str:
         first = self.calls[0]
-        return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}/{first.action}"
+        action = "" if first.action in _ON_THE_DATASET else f"/{first.action}"
+        return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}{action}"
 
     def headers(self) -> dict[str, str]:
         return {"content-type": JSON, "accept": self.calls[0].accept}
@@ -66,7 +79,8 @@ class Request:
         else:
             document = json.loads(content)
             replies = document["results"] if len(self.calls) > 1 else [document]
-        if len(replies) != len(self.calls) or not all("session" in reply or "cut" in reply for reply in replies):
+        member = _SESSIONLESS.get(self.calls[0].action, "session")
+        if len(replies) != len(self.calls) or not all(member in reply for reply in replies):
             raise ValueError("Not a gateway's answer")
         return replies
 
@@ -121,24 +135,57 @@ class Calls(Generic[V]):
         body = {**self.score(candidates, field, query, metric).body, "top_k": to_json(k)}
         return Call(self.name, "score", body, parse)
 
-    def put(self, key: Key, value: Mapping[str, Any] | bytes) -> Call[None]:
-        return self.write([Put(key, value)])
+    def put(self, key: Key, value: Mapping[str, Any] | bytes, *, id: str | None = None) -> Call[None]:
+        return self.write([Put(key, value, id=id)])
 
-    def set(self, key: Key, fields: Mapping[str, Any]) -> Call[None]:
+    def set(self, key: Key, fields: Mapping[str, Any], *, id: str | None = None) -> Call[None]:
         """Replaces these fields, and keeps the others."""
-        return self.write([Set(key, fields)])
+        return self.write([Set(key, fields, id=id)])
 
-    def delete(self, key: Key) -> Call[None]:
-        return self.write([Delete(key)])
+    def delete(self, key: Key, *, at: Any = None, id: str | None = None) -> Call[None]:
+        return self.write([Delete(key, at=at, id=id)])
+
+    def add(
+        self, key: Key, amounts: Mapping[str, Any], *, at: datetime | None = None, id: str | None = None
+    ) -> Call[None]:
+        """Adds to these numbers."""
+        return self.write([Add(key, amounts, at=at, id=id)])
+
+    def append(
+        self, key: Key, items: Mapping[str, Any], keep_last: int, *, at: datetime | None = None, id: str | None = None
+    ) -> Call[None]:
+        """Appends to these lists, each of which then keeps its last so many items."""
+        return self.write([Append(key, items, keep_last, at=at, id=id)])
 
     def write(self, writes: Iterable[Write]) -> Call[None]:
         """One bad write refuses them all. They are not saved atomically."""
-        body = {"writes": [{"key": self.encode_key(write.key), **self._change(write)} for write in writes]}
+        body = {
+            "writes": [
+                {"key": self.encode_key(write.key), **_without_none(id=write.id), **self._change(write)}
+                for write in writes
+            ]
+        }
         return Call(self.name, "write", body, lambda reply: None)
 
     def cut(self) -> Call[str]:
         """Where the stream ends now. Take it before a job reads its inputs, and give it to the push as its as-of."""
         return Call(self.name, "cut", {}, lambda reply: str(reply["cut"]))
+
+    def define(
+        self,
+        key: Sequence[str] | None,
+        schema: Mapping[str, Any] | None = None,
+        *,
+        order_by: str | None = None,
+        partitions: int | None = None,
+    ) -> Call[None]:
+        """Creates the dataset, or gives the one that exists this Avro schema. One of bytes has None for its key."""
+        body = {"key": key, "bytes": key is None, "schema": schema, "order_by": order_by, "partitions": partitions}
+        return Call(self.name, "define", body, lambda reply: None)
+
+    def drop(self) -> Call[None]:
+        """Deletes the dataset and all its data, for good."""
+        return Call(self.name, "drop", {"confirm": True}, lambda reply: None)
 
     def _read(self, keys: Iterable[Key], **members: Any) -> Document:
         listed = _listed(keys)
@@ -151,7 +198,11 @@ class Calls(Generic[V]):
         if isinstance(write, Set):
             return {"set": to_json(write.fields)}
         if isinstance(write, Delete):
-            return {"delete": True}
+            return _without_none(delete=True, at=to_json(write.at))
+        if isinstance(write, Add):
+            return _without_none(add=to_json(write.amounts), at=to_json(write.at))
+        if isinstance(write, Append):
+            return _without_none(append=to_json(write.items), keep_last=to_json(write.keep_last), at=to_json(write.at))
         raise TypeError(f"A {type(write).__name__} is not a write")
 
 

@@ -59,7 +59,7 @@ class Client:
                 turns.enter_context(session._turn)
             for attempt in self._gateways.attempts(exchange.request()):
                 with attempt:
-                    return exchange.finish(attempt.read(self._http.post(**attempt.arguments())))
+                    return exchange.finish(attempt.read(self._http.request(**attempt.arguments())))
         raise AssertionError("The last attempt raises")
 
 
@@ -104,5 +104,5 @@ class AsyncClient:
                 await turns.enter_async_context(session._turn)
             for attempt in self._gateways.attempts(exchange.request()):
                 with attempt:
-                    return exchange.finish(attempt.read(await self._http.post(**attempt.arguments())))
+                    return exchange.finish(attempt.read(await self._http.request(**attempt.arguments())))
         raise AssertionError("The last attempt raises")

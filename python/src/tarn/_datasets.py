@@ -40,7 +40,7 @@ class Exchange(Generic[D]):
     def __init__(self, parts: Sequence[tuple[D, Call[Any]]]) -> None:
         self._parts = parts
         self._sessions = [
-            handle if isinstance(handle, _InSession) and call.action != "cut" else None for handle, call in parts
+            handle if isinstance(handle, _InSession) and call.takes_session else None for handle, call in parts
         ]
 
     def sessions(self) -> list[Any]:
@@ -109,8 +109,12 @@ class Dataset(_Handle[V]):
     put = _blocking(Calls[V].put)
     set = _blocking(Calls[V].set)
     delete = _blocking(Calls[V].delete)
+    add = _blocking(Calls[V].add)
+    append = _blocking(Calls[V].append)
     write = _blocking(Calls[V].write)
     cut = _blocking(Calls[V].cut)
+    define = _blocking(Calls[V].define)
+    drop = _blocking(Calls[V].drop)
 
 
 class Session(Dataset[V], _InSession):
@@ -142,8 +146,12 @@ class AsyncDataset(_Handle[V]):
     put = _awaitable(Calls[V].put)
     set = _awaitable(Calls[V].set)
     delete = _awaitable(Calls[V].delete)
+    add = _awaitable(Calls[V].add)
+    append = _awaitable(Calls[V].append)
     write = _awaitable(Calls[V].write)
     cut = _awaitable(Calls[V].cut)
+    define = _awaitable(Calls[V].define)
+    drop = _awaitable(Calls[V].drop)
 
 
 class AsyncSession(AsyncDataset[V], _InSession):

@@ -38,9 +38,14 @@ class Attempt:
     started: float = field(default_factory=lambda: time.monotonic())
 
     def arguments(self) -> dict[str, Any]:
-        """Of httpx's `post`."""
+        """Of httpx's `request`."""
         request = self.request
-        return {"url": self.gateway.url + request.path(), "content": request.content(), "headers": request.headers()}
+        return {
+            "method": request.method(),
+            "url": self.gateway.url + request.path(),
+            "content": request.content(),
+            "headers": request.headers(),
+        }
 
     def read(self, response: httpx.Response) -> list[Document]:
         try:

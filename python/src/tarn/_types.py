@@ -1,6 +1,6 @@
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from datetime import date, time
+from dataclasses import dataclass, field
+from datetime import date, datetime, time
 from decimal import Decimal
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 from uuid import UUID
@@ -57,22 +57,47 @@ class Ranking:
 
 
 @dataclass(frozen=True)
-class Put:
+class _Change:
+    """A write whose `id` its key has had within ten minutes changes nothing."""
+
     key: Key
+    id: str | None = field(default=None, kw_only=True)
+
+
+@dataclass(frozen=True)
+class Put(_Change):
     value: Mapping[str, Any] | bytes
 
 
 @dataclass(frozen=True)
-class Set:
+class Set(_Change):
     """Replaces these fields, and keeps the others."""
 
-    key: Key
     fields: Mapping[str, Any]
 
 
 @dataclass(frozen=True)
-class Delete:
-    key: Key
+class Delete(_Change):
+    """On a dataset with an order column, `at` is the delete's value there."""
+
+    at: Any = field(default=None, kw_only=True)
 
 
-Write: TypeAlias = Put | Set | Delete
+@dataclass(frozen=True)
+class Add(_Change):
+    """Adds to these numbers. It doesn't count in a version that was pushed as of a later time than `at`."""
+
+    amounts: Mapping[str, Any]
+    at: datetime | None = field(default=None, kw_only=True)
+
+
+@dataclass(frozen=True)
+class Append(_Change):
+    """Appends to these lists, each of which then keeps its last so many items. `at` is as in Add."""
+
+    items: Mapping[str, Any]
+    keep_last: int
+    at: datetime | None = field(default=None, kw_only=True)
+
+
+Write: TypeAlias = Put | Set | Delete | Add | Append

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "dataset",
-        description = "Create, list, change and delete datasets.",
+        description = "Create, list, change, save, restore and delete datasets.",
         subcommands = {
             DatasetCommand.Create.class,
             DatasetCommand.ListAll.class,
@@ -38,6 +38,8 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.SetQuota.class,
             DatasetCommand.Replicas.class,
             AcceptLossCommand.class,
+            DefinitionsCommand.Save.class,
+            DefinitionsCommand.Restore.class,
             DatasetCommand.Delete.class
         })
 final class DatasetCommand {

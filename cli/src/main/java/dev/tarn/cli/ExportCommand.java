@@ -2,32 +2,41 @@ package dev.tarn.cli;
 
 import static dev.tarn.client.TarnClient.await;
 
-import dev.tarn.cli.load.JsonLinesFile;
-import dev.tarn.cli.load.VersionScan;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.export.BatchScan;
+import dev.tarn.cli.export.ExportFile;
+import dev.tarn.cli.export.ServerScan;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "export", description = "Save what a dataset reads as, streamed writes included, as JSON Lines.")
+@Command(name = "export", description = "Save what a dataset reads as, streamed writes included. It needs no log.")
 final class ExportCommand extends Subcommand {
+    private static final long LOG_TIMEOUT_S = 15;
+
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
     String name;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "A new file. One that ends in .gz is compressed.")
+    @Parameters(index = "1", paramLabel = "FILE", description = "A new file: .avro, .jsonl or .jsonl.gz.")
     Path file;
 
     @Option(
@@ -39,25 +48,59 @@ final class ExportCommand extends Subcommand {
 
     @Override
     void run() throws IOException {
+        checkUsage(() -> ExportFile.checkName(file));
         try (TarnClient client = connect()) {
             Dataset dataset = await(client.admin().describe(name));
-            try (JsonLinesFile out = new JsonLinesFile(file)) {
-                VersionScan scan = new VersionScan(client, dataset, out::add);
+            try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset))) {
                 if (batch == null) {
-                    scan.current(streamEnds(dataset));
+                    exportCurrent(client, dataset, out);
                 } else {
-                    scan.batch(find(dataset, batch));
+                    new BatchScan(client, dataset, out).run(find(dataset, batch));
+                    long rows = out.finish();
+                    print(Output.object().put("rows", rows), saved(rows) + ".");
                 }
-                long rows = out.finish();
-                print(Output.object().put("rows", rows), "Saved %s in %s.".formatted(Output.count(rows, "row"), file));
             }
         }
     }
 
-    private List<Long> streamEnds(Dataset dataset) {
+    private void exportCurrent(TarnClient client, Dataset dataset, ExportFile out) throws IOException {
+        ServerScan.StreamEnds ends = streamEnds(dataset);
+        ServerScan scan = new ServerScan(client, dataset, ends, out);
+        scan.run();
+        long rows = out.finish();
+        long version = States.currentVersion(dataset).getNumber();
+        long lagMs = scan.lagMs();
+        ObjectNode document =
+                Output.object().put("rows", rows).put("version", version).put("lag_ms", lagMs);
+        document.put("log_answered", ends != null).putArray("oversized_keys").addAll(scan.oversizedKeys());
+        String lag = lagMs == GetReply.UNKNOWN_LAG_MS ? "an unknown lag" : "a lag of %,d ms".formatted(lagMs);
+        print(document, saved(rows) + ", from version " + version + " with " + lag + ".");
+        if (!scan.oversizedKeys().isEmpty()) {
+            note("These keys are left out, since their rows are too large for a reply: " + scan.oversizedKeys());
+            markFailed();
+        }
+    }
+
+    private String saved(long rows) {
+        return "Saved " + Output.count(rows, "row") + " in " + file;
+    }
+
+    /** Null if the log doesn't say. */
+    private ServerScan.@Nullable StreamEnds streamEnds(Dataset dataset) {
+        long askedNanos = System.nanoTime();
         try (LogAdmin log = new KafkaLogAdmin(cluster())) {
-            return await(log.endOffsets(
-                    Topic.stream(dataset.getId()), dataset.getSpec().getPartitions()));
+            if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+                throw new TarnException(ErrorCode.CORRUPT, dataset.getLogFault().getMessage());
+            }
+            CompletableFuture<List<Long>> ends = log.endOffsets(
+                    Topic.stream(dataset.getId()), dataset.getSpec().getPartitions());
+            return new ServerScan.StreamEnds(await(ends.orTimeout(LOG_TIMEOUT_S, TimeUnit.SECONDS)), askedNanos);
+        } catch (TarnException e) {
+            if (e.code() == ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            note("The log doesn't say where the stream ends, so the export has what the furthest replicas hold.");
+            return null;
         }
     }
 

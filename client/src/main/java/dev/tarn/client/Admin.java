@@ -26,6 +26,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,38 @@ public final class Admin {
                         .setCreateDataset(create)
                         .build())
                 .thenCompose(state -> awaitServed(spec.getName(), 0, SERVED_TIMEOUT));
+    }
+
+    /**
+     * Creates the dataset unless it exists, and makes the last of the schemas its newest. So it can be repeated. One that
+     * exists keeps its settings, and fails with CONFLICT if its key or order differs.
+     */
+    public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
+        CompletableFuture<Dataset> defined = control.sync(TarnClient.CONNECT_TIMEOUT_MS)
+                .thenCompose(state -> {
+                    Dataset found = state.getDatasetsMap().get(spec.getName());
+                    if (found == null) {
+                        return createDataset(spec, schemas.isEmpty() ? null : schemas.get(0));
+                    }
+                    if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
+                            || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
+                        throw new TarnException(
+                                ErrorCode.CONFLICT,
+                                "A dataset named " + spec.getName() + " exists, with another key or order");
+                    }
+                    return CompletableFuture.completedFuture(found);
+                });
+        for (int i = 0; i < schemas.size(); i++) {
+            String schema = schemas.get(i);
+            boolean last = i == schemas.size() - 1;
+            defined = defined.thenCompose(dataset -> {
+                int index = dataset.getSchemasList().lastIndexOf(schema);
+                return index >= (last ? Math.max(0, dataset.getSchemasCount() - 1) : 0)
+                        ? CompletableFuture.completedFuture(dataset)
+                        : addSchema(spec.getName(), schema);
+            });
+        }
+        return defined;
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {
@@ -238,6 +271,19 @@ public final class Admin {
     /** Compares all live replicas in all regions at one position per partition. Writes may go on meanwhile. */
     public CompletableFuture<VerifyReport> verify(String dataset) {
         return describe(dataset).thenCompose(found -> new Verifier(transport, state(), found).run());
+    }
+
+    /** Of the version that is current in the given dataset. */
+    public PartitionScan scan(Dataset dataset, int partition) {
+        ClusterState state = state();
+        Dataset placed = States.requireDataset(state, dataset.getSpec().getName(), dataset.getId());
+        return new PartitionScan(
+                transport,
+                this::newId,
+                state,
+                placed,
+                States.currentVersion(dataset).getNumber(),
+                partition);
     }
 
     /** Asks a controller or a log node how it stands. */

@@ -8,6 +8,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
-record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Datasets {
+record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Datasets, Catalog {
     ClusterDatasets(TarnClient client) {
         this(client, new OverviewCache(client));
     }
@@ -51,6 +52,16 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return overviews.json(viewer);
+    }
+
+    @Override
+    public CompletableFuture<?> define(DatasetSpec spec, List<String> schemas) {
+        return client.admin().defineDataset(spec, schemas);
+    }
+
+    @Override
+    public CompletableFuture<?> delete(String dataset) {
+        return client.admin().deleteDataset(dataset);
     }
 
     @Override

@@ -6,13 +6,12 @@ import dev.tarn.client.Write;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
-import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** All that a gateway's caller can do to the cluster. Both protocols go through it. */
+/** The reads and writes of a gateway's callers. Both protocols go through it. */
 interface Datasets {
     CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session);
@@ -20,12 +19,6 @@ interface Datasets {
     /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
     CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
 
-    /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
-    CompletableFuture<String> cut(String dataset);
-
     /** The id of the dataset that is known to have this name now, or 0. */
     long id(String dataset);
-
-    /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
-    CompletableFuture<byte[]> overview(Caller viewer);
 }

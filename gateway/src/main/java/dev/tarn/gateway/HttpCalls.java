@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The calls of the HTTP API, from the body of a request to the content of its answer. */
+/** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 record HttpCalls(Datasets datasets) {
     CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
         return prepareGet(dataset, new JsonObject(json, "keys", "fields", "session"))
@@ -72,15 +72,6 @@ record HttpCalls(Datasets datasets) {
                     out.writeStringField("session", session.token());
                     out.writeEndObject();
                 });
-    }
-
-    CompletableFuture<Json.Content> cut(String dataset, JsonNode json) {
-        var _ = new JsonObject(json);
-        return datasets.cut(dataset).thenApply(cut -> out -> {
-            out.writeStartObject();
-            out.writeStringField("cut", cut);
-            out.writeEndObject();
-        });
     }
 
     private Supplier<CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {

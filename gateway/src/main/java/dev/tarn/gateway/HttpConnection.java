@@ -32,9 +32,9 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     private final HttpRouter router;
     private final Assembler assembler = new Assembler();
 
-    HttpConnection(SocketChannel channel, Resources resources, Datasets datasets, BrowserGuard guard) {
+    HttpConnection(SocketChannel channel, Resources resources, Datasets datasets, Catalog catalog, BrowserGuard guard) {
         super(channel, resources);
-        router = new HttpRouter(channel, resources, room, datasets, guard);
+        router = new HttpRouter(channel, resources, room, datasets, catalog, guard);
     }
 
     void start() {

@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
 /** Takes one connection's HTTP requests, one at a time, to their calls, and encodes the answers. */
 final class HttpRouter {
     private static final String STATUS_PATH = "/v1/status";
-    private static final Pattern CALL_PATH = Pattern.compile("/v1/(?:datasets/([^/]+)/(get|score|write|cut)|get)");
+    private static final Pattern CALL_PATH = Pattern.compile("/v1/(?:datasets/([^/]+)(?:/(get|score|write|cut))?|get)");
 
     private record Content(String type, Encoder encoder) {
         static Content json(Json.Content content) {
@@ -44,10 +44,18 @@ final class HttpRouter {
     private final Resources resources;
     private final ReplyRoom room;
     private final Datasets datasets;
+    private final Catalog catalog;
     private final BrowserGuard guard;
     private String call = "other";
 
-    HttpRouter(Channel channel, Resources resources, ReplyRoom room, Datasets datasets, BrowserGuard guard) {
+    HttpRouter(
+            Channel channel,
+            Resources resources,
+            ReplyRoom room,
+            Datasets datasets,
+            Catalog catalog,
+            BrowserGuard guard) {
+        this.catalog = catalog;
         this.channel = channel;
         this.resources = resources;
         this.room = room;
@@ -82,16 +90,15 @@ final class HttpRouter {
         StaticFile file = StaticFile.at(path);
         if (file != null) {
             guard.check(head);
-            return only(HttpMethod.GET, head, () -> completedFuture(file.reply()));
+            return onlyGet(head, () -> completedFuture(file.reply()));
         }
         Caller caller = admit(head);
         if (path.equals(STATUS_PATH)) {
             call = "status";
-            return only(
-                    HttpMethod.GET,
+            return onlyGet(
                     head,
                     () -> read(
-                            () -> datasets.overview(caller),
+                            () -> catalog.overview(caller),
                             json -> new Content(HttpReply.JSON, out -> out.write(json))));
         }
         Matcher match = CALL_PATH.matcher(path);
@@ -100,32 +107,45 @@ final class HttpRouter {
                     ErrorCode.NOT_FOUND,
                     "There is nothing at " + Inputs.quote(path) + "; see " + StaticFile.OPENAPI_PATH);
         }
-        return only(HttpMethod.POST, head, () -> {
-            call = match.group(2) == null ? "get_several" : match.group(2);
-            HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
-            return completedFuture(body)
-                    .thenComposeAsync(
-                            text -> invoke(calls, match.group(1), parse(text), wantsArrow(head)),
-                            resources.parserFor(body.length));
-        });
+        String dataset = match.group(1);
+        String action = match.group(2);
+        if (dataset != null && action == null) {
+            if (!head.method().equals(HttpMethod.PUT) && !head.method().equals(HttpMethod.DELETE)) {
+                return completedFuture(HttpReply.wrongMethod("PUT, DELETE"));
+            }
+            call = head.method().equals(HttpMethod.PUT) ? "define" : "delete";
+        } else if (head.method().equals(HttpMethod.POST)) {
+            call = action == null ? "get_several" : action;
+        } else {
+            return completedFuture(HttpReply.wrongMethod("POST"));
+        }
+        return completedFuture(body)
+                .thenComposeAsync(
+                        text -> invoke(caller, dataset, parse(text), wantsArrow(head)),
+                        resources.parserFor(body.length));
     }
 
-    private JsonNode parse(byte[] body) {
-        return body.length == 0 && call.equals("cut")
-                ? JsonNodeFactory.instance.objectNode()
-                : Inputs.withBytes(Json.parse(body));
+    private static JsonNode parse(byte[] body) {
+        return body.length == 0 ? JsonNodeFactory.instance.objectNode() : Inputs.withBytes(Json.parse(body));
     }
 
-    private CompletableFuture<HttpReply> invoke(HttpCalls calls, String dataset, JsonNode body, boolean arrow) {
+    private CompletableFuture<HttpReply> invoke(Caller caller, String dataset, JsonNode body, boolean arrow) {
+        HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
+        CatalogCalls changes = new CatalogCalls(catalog, caller);
         return switch (call) {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
-            case "cut" -> read(() -> calls.cut(dataset, body), Content::json);
-            // A saved write must never be answered with a 4xx, so its reply asks for no room.
-            default ->
-                calls.write(dataset, body).thenApply(saved -> HttpReply.ok(Unpooled.wrappedBuffer(Json.write(saved))));
+            case "cut" -> change(changes.cut(dataset, body));
+            case "define" -> change(changes.define(dataset, body));
+            case "delete" -> change(changes.delete(dataset, body));
+            default -> change(calls.write(dataset, body));
         };
+    }
+
+    /** What has been saved must never be answered with a 4xx, so its reply asks for no room. */
+    private static CompletableFuture<HttpReply> change(CompletableFuture<Json.Content> saved) {
+        return saved.thenApply(content -> HttpReply.ok(Unpooled.wrappedBuffer(Json.write(content))));
     }
 
     private <T> CompletableFuture<HttpReply> read(Supplier<CompletableFuture<T>> fetch, Function<T, Content> content) {
@@ -171,9 +191,9 @@ final class HttpRouter {
                 .anyMatch(types -> types.contains(ArrowStream.MEDIA_TYPE));
     }
 
-    private static CompletableFuture<HttpReply> only(
-            HttpMethod method, HttpRequest head, Supplier<CompletableFuture<HttpReply>> reply) {
-        return head.method().equals(method) ? reply.get() : completedFuture(HttpReply.wrongMethod(method.name()));
+    private static CompletableFuture<HttpReply> onlyGet(
+            HttpRequest head, Supplier<CompletableFuture<HttpReply>> reply) {
+        return head.method().equals(HttpMethod.GET) ? reply.get() : completedFuture(HttpReply.wrongMethod("GET"));
     }
 
     private static String path(HttpRequest head) {

@@ -42,10 +42,10 @@ final class Listeners implements AutoCloseable {
     }
 
     /** Returns the port. */
-    int listenHttp(InetSocketAddress address, String ownHost) {
+    int listenHttp(InetSocketAddress address, String ownHost, Catalog catalog) {
         BrowserGuard guard =
                 new BrowserGuard(!address.isUnresolved() && address.getAddress().isLoopbackAddress(), ownHost);
-        return listen(address, channel -> new HttpConnection(channel, resources, datasets, guard).start());
+        return listen(address, channel -> new HttpConnection(channel, resources, datasets, catalog, guard).start());
     }
 
     /** Returns the port. */

@@ -6,7 +6,6 @@ import dev.tarn.client.Write;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
-import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,16 +35,6 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     @Override
     public CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session) {
         return datasets.write(dataset, writes, session);
-    }
-
-    @Override
-    public CompletableFuture<byte[]> overview(Caller viewer) {
-        return datasets.overview(viewer);
-    }
-
-    @Override
-    public CompletableFuture<String> cut(String dataset) {
-        return datasets.cut(dataset);
     }
 
     @Override

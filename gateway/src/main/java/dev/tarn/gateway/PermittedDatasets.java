@@ -30,19 +30,8 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
-    public CompletableFuture<String> cut(String dataset) {
-        return require(Right.WRITE, dataset).thenCompose(_ -> datasets.cut(dataset));
-    }
-
-    @Override
     public long id(String dataset) {
         return datasets.id(dataset);
-    }
-
-    /** Every user may see what exists. */
-    @Override
-    public CompletableFuture<byte[]> overview(Caller viewer) {
-        return datasets.overview(viewer);
     }
 
     private CompletableFuture<Void> require(Right right, String dataset) {

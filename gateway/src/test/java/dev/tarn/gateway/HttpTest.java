@@ -48,6 +48,12 @@ class HttpTest {
             {'key':1,'value':null} | exactly one
             {'key':1,'vaule':{}} | 'vaule'
             {'delete':true} | is missing
+            {'key':1,'add':{'connections':1},'set':{'connections':1}} | exactly one
+            {'key':1,'add':{'connections':1},'at':'noon'} | ISO-8601
+            {'key':1,'set':{'connections':1},'at':'2026-01-01T00:00:00Z'} | goes with
+            {'key':1,'add':{'connections':1},'keep_last':3} | goes with
+            {'key':1,'append':{'embedding':[1]}} | keep_last
+            {'key':1,'delete':true,'id':7} | must be a string
             {'key':1, | Not valid JSON
             """)
     void oneBadWriteRefusesAll(String write, String message) throws IOException {
@@ -67,6 +73,14 @@ class HttpTest {
         assertThat(gateway.http(postGets("{'gets':[" + members + ",{'keys':[]}]}")))
                 .startsWith("HTTP/1.1 400")
                 .contains("gets[1]: ");
+    }
+
+    @Test
+    void aDatasetIsDeletedOnlyWhenThatIsConfirmed() throws IOException {
+        assertThat(gateway.http("DELETE /v1/datasets/members HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("confirm");
+        assertThat(gateway.http(post("members", "{'confirm':true}"))).startsWith("HTTP/1.1 405");
     }
 
     @Test
@@ -163,7 +177,7 @@ class HttpTest {
                 several.at("/requestBody/content/application~1json/example").toString();
         assertFits(api, several.at("/requestBody/content/application~1json/schema"), Json.parse(gets));
         assertFits(api, several.at("/responses/200/content/application~1json/schema"), body(postGets(gets)));
-        assertThat(api.get("paths")).hasSize(7);
+        assertThat(api.get("paths")).hasSize(8);
         assertThat(api.at("/components/schemas/Error/properties/error/properties/code/enum"))
                 .map(code -> ErrorCode.valueOf(code.asText()))
                 .containsExactly(ErrorCode.values());

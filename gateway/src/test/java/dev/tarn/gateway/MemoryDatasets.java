@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
-final class MemoryDatasets implements Datasets {
+final class MemoryDatasets implements Datasets, Catalog {
     private static final String MEMBER = """
             {"type": "record", "name": "Member", "fields": [
               {"name": "id", "type": "long"},
@@ -91,6 +91,16 @@ final class MemoryDatasets implements Datasets {
     @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
+    }
+
+    @Override
+    public CompletableFuture<?> define(DatasetSpec spec, List<String> schemas) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> delete(String name) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -32,7 +32,7 @@ final class TestGateway implements AutoCloseable {
                 null,
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        httpPort = listeners.listenHttp(anyPort, "gateway.test");
+        httpPort = listeners.listenHttp(anyPort, "gateway.test", datasets);
         redisPort = listeners.listenRedis(anyPort, "gateway.test");
     }
 

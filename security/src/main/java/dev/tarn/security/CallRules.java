@@ -22,6 +22,7 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FETCH_STREAM -> checkRead(caller, call.getFetchStream().getDatasetId());
             case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());
             case FETCH_CODING -> checkRead(caller, call.getFetchCoding().getDatasetId());
+            case SCAN_ROWS -> checkRead(caller, call.getScanRows().getDatasetId());
             case DIGEST -> checkRead(caller, call.getDigest().getDatasetId());
             default -> caller.requireNode();
         }

@@ -275,6 +275,7 @@ public final class ServerCore implements CallHandler {
             case FETCH_STREAM -> feeds.answer(call.getFetchStream(), arrivedMs);
             case FETCH_BASE -> feeds.answer(call.getFetchBase());
             case FETCH_CODING -> feeds.answer(call.getFetchCoding());
+            case SCAN_ROWS -> feeds.answer(call.getScanRows());
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
             case DESCRIBE_SERVER ->

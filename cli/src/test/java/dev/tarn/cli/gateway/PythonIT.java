@@ -16,6 +16,12 @@ class PythonIT {
         pytest("tests/test_cluster.py");
     }
 
+    @Test
+    void feast() {
+        assumeInstalled("python3", "-c", "import feast, httpx, pytest");
+        pytest("tests/test_feast.py");
+    }
+
     private static void pytest(String file) {
         TestCluster cluster = TestCluster.shared();
         ProcessBuilder pytest = cluster.command();

@@ -7,6 +7,7 @@ import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.StreamFeed;
 import dev.tarn.proto.WriteCheckpoint;
 import dev.tarn.protocol.ErrorCode;
@@ -30,11 +31,13 @@ public final class FeedServer {
     private final Resources resources;
     private final Replicas replicas;
     private final Budget outbound;
+    private final RowScans scans;
 
     public FeedServer(Resources resources, Replicas replicas, Budget outbound) {
         this.resources = resources;
         this.replicas = replicas;
         this.outbound = outbound;
+        scans = new RowScans(resources, outbound);
     }
 
     public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
@@ -151,6 +154,11 @@ public final class FeedServer {
         return new Digester(require(digest.getDatasetId(), digest.getPartition()), digest)
                 .run()
                 .thenApply(result -> Reply.newBuilder().setDigestResult(result).build());
+    }
+
+    public CompletableFuture<Reply> answer(ScanRows scan) {
+        return scans.answer(find(scan.getDatasetId(), scan.getPartition()), scan)
+                .thenApply(page -> Reply.newBuilder().setRowPage(page).build());
     }
 
     public CompletableFuture<Reply> answer(WriteCheckpoint write) {

@@ -1,0 +1,131 @@
+package dev.tarn.cli.export;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.AvroRows;
+import dev.tarn.records.DatasetCodec;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A new file of rows as a push takes them, in the format that its name says. It gets that name only when it is whole. */
+public final class ExportFile implements Closeable {
+    private static final int BUFFER_BYTES = 256 << 10;
+    private static final int ZSTD_LEVEL = 3;
+    /** No ending at all is JSON Lines too. */
+    private static final Pattern JSON_LINES = Pattern.compile("(.*\\.(jsonl|ndjson|json|txt)|[^.]*)(\\.gz)?");
+
+    private final Path file;
+    private final Path draft;
+    private final OutputStream out;
+    private final @Nullable AvroRows avroRows;
+    private final DataFileWriter<Object> avro = new DataFileWriter<>(new GenericDatumWriter<>());
+    private long rows;
+
+    public ExportFile(Path file, DatasetCodec codec) throws IOException {
+        checkName(file);
+        if (Files.exists(file)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
+        if (isAvro(file) && !codec.isBytes() && codec.schemas().currentId() == 0) {
+            throw new TarnException(ErrorCode.INVALID, "The dataset has no schema yet, and so no rows");
+        }
+        this.file = file;
+        avroRows = isAvro(file) ? new AvroRows(codec) : null;
+        draft = newTemporary();
+        OutputStream stored = Files.newOutputStream(draft);
+        out = new BufferedOutputStream(
+                name(file).endsWith(".gz") ? new GZIPOutputStream(stored, BUFFER_BYTES) : stored, BUFFER_BYTES);
+        if (avroRows != null) {
+            avro.setCodec(CodecFactory.zstandardCodec(ZSTD_LEVEL, true)).create(avroRows.schema(), out);
+        }
+    }
+
+    /** Throws if the name promises a format that can't be written. */
+    public static Path checkName(Path file) {
+        if (!isAvro(file) && !JSON_LINES.matcher(name(file)).matches()) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    "An export is Avro or JSON Lines, so its name must end in .avro, .jsonl or .jsonl.gz, unlike "
+                            + file);
+        }
+        return file;
+    }
+
+    /** Any thread may add. The codec must know the value's schema. */
+    void add(DatasetCodec codec, byte[] key, byte[] value) {
+        byte[] row = avroRows == null ? JsonLines.line(codec, key, value) : avroRows.encode(key, value);
+        try {
+            append(row);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether it can take values of schemas that are newer than the export. */
+    boolean takesNewSchemas() {
+        return avroRows == null;
+    }
+
+    /** A hidden file beside it, which only its owner can read. */
+    Path newTemporary() throws IOException {
+        return Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
+    }
+
+    /** Returns the number of rows. */
+    public synchronized long finish() throws IOException {
+        closeWriters();
+        try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            written.force(true);
+        }
+        Files.move(draft, file);
+        return rows;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            closeWriters();
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private synchronized void append(byte[] row) throws IOException {
+        if (avroRows == null) {
+            out.write(row);
+        } else {
+            avro.appendEncoded(ByteBuffer.wrap(row));
+        }
+        rows++;
+    }
+
+    private synchronized void closeWriters() throws IOException {
+        try (out) {
+            avro.close();
+        }
+    }
+
+    private static boolean isAvro(Path file) {
+        return name(file).endsWith(".avro");
+    }
+
+    private static String name(Path file) {
+        return String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.RowPage;
+import dev.tarn.proto.ScanRows;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Reads all rows of one partition of a version from a replica, as they were at one position. It needs neither
+ * the log nor a controller. No replica that answers, in any region, was further along when it began. It blocks.
+ */
+public final class PartitionScan {
+    private static final long PROBE_TIMEOUT_MS = 3_000;
+    private static final long PAGE_TIMEOUT_MS = 60_000;
+    /** A replica with less lag will soon have what another has. */
+    private static final long KEEPING_UP_MS = 5_000;
+
+    /** Takes the pages. Each replica has its own order of rows, so after a failure the scan starts over. */
+    public interface Pages {
+        /** Drops what it has taken. */
+        void startOver();
+
+        void add(RowPage page);
+    }
+
+    private record Source(Server server, RowPage standing) {}
+
+    private final Transport transport;
+    private final LongSupplier ids;
+    private final List<Server> replicas;
+    private final ScanRows probe;
+    private TarnException failure = new TarnException(ErrorCode.UNAVAILABLE, "It has no replica");
+
+    PartitionScan(
+            Transport transport, LongSupplier ids, ClusterState state, Dataset dataset, long version, int partition) {
+        this.transport = transport;
+        this.ids = ids;
+        // Those that count as down too, since without controllers nobody would say that they are back.
+        replicas = Placements.replicas(state, dataset, partition);
+        probe = ScanRows.newBuilder()
+                .setDatasetId(dataset.getId())
+                .setPartition(partition)
+                .setVersion(version)
+                .build();
+    }
+
+    /**
+     * Throws if no replica gave all of it.
+     *
+     * @param region is preferred
+     * @param minPosition the rows show every write below this offset
+     */
+    public void run(String region, long minPosition, Pages pages) {
+        List<Source> sources = survey();
+        long target = sources.stream()
+                .mapToLong(source -> source.standing().getPosition())
+                .reduce(minPosition, Math::max);
+        sources.sort(Comparator.comparing((Source source) -> source.standing().getPosition() < target
+                        && source.standing().getLagMs() > KEEPING_UP_MS)
+                .thenComparing(source -> !source.server().getRegion().equals(region)));
+        for (Source source : sources) {
+            pages.startOver();
+            if (readAll(source.server(), target, pages)) {
+                return;
+            }
+        }
+        throw new TarnException(
+                failure.code(),
+                "No replica gave partition " + probe.getPartition() + ". " + failure.getMessage(),
+                failure);
+    }
+
+    private List<Source> survey() {
+        List<CompletableFuture<RowPage>> answers = replicas.stream()
+                .map(server -> ask(server, probe, PROBE_TIMEOUT_MS))
+                .toList();
+        List<Source> sources = new ArrayList<>();
+        for (int i = 0; i < replicas.size(); i++) {
+            try {
+                sources.add(new Source(replicas.get(i), await(answers.get(i))));
+            } catch (TarnException e) {
+                failure = failure.code() == ErrorCode.FORBIDDEN ? failure : e;
+            }
+        }
+        return sources;
+    }
+
+    private boolean readAll(Server server, long minPosition, Pages pages) {
+        ScanRows.Builder call = probe.toBuilder().setScanId(ids.getAsLong()).setMinPosition(minPosition);
+        RowPage page;
+        do {
+            try {
+                page = await(ask(server, call.build(), PAGE_TIMEOUT_MS));
+            } catch (TarnException e) {
+                failure = e;
+                return false;
+            }
+            pages.add(page);
+            call.setPage(call.getPage() + 1);
+        } while (!page.getLast());
+        return true;
+    }
+
+    private CompletableFuture<RowPage> ask(Server server, ScanRows call, long timeoutMs) {
+        return transport
+                .call(server.getAddress(), Call.newBuilder().setScanRows(call).build(), timeoutMs)
+                .thenApply(Reply::getRowPage);
+    }
+}

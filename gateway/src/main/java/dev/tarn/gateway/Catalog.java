@@ -1,0 +1,20 @@
+package dev.tarn.gateway;
+
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.security.Caller;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
+interface Catalog {
+    /** Creates the dataset, or gives the one that exists the schemas. */
+    CompletableFuture<?> define(DatasetSpec spec, List<String> schemas);
+
+    CompletableFuture<?> delete(String dataset);
+
+    /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
+    CompletableFuture<String> cut(String dataset);
+
+    /** The JSON that the status page shows. It names every node and dataset. Don't change the array. */
+    CompletableFuture<byte[]> overview(Caller viewer);
+}

@@ -1,0 +1,51 @@
+package dev.tarn.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.records.Json;
+import dev.tarn.security.Caller;
+import dev.tarn.security.Right;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The HTTP calls on a dataset as a whole, from the body of a request to the content of its answer. */
+record CatalogCalls(Catalog catalog, Caller caller) {
+    CompletableFuture<Json.Content> define(String dataset, JsonNode json) {
+        caller.require(Right.ADMIN, dataset);
+        JsonObject body = new JsonObject(json, "key", "bytes", "schema", "partitions", "order_by");
+        List<String> key = body.has("key") ? body.texts("key") : List.of();
+        if (body.flag("bytes") != key.isEmpty()) {
+            throw Inputs.invalid("Give either \"key\" with its columns, or \"bytes\": true");
+        }
+        DatasetSpec spec = DatasetSpec.newBuilder()
+                .setName(dataset)
+                .addAllKeyColumns(key)
+                .setPartitions(body.has("partitions") ? body.count("partitions") : 0)
+                .setOrderBy(body.has("order_by") ? body.text("order_by") : "")
+                .build();
+        List<String> schemas = body.has("schema") ? List.of(body.get("schema").toString()) : List.of();
+        return catalog.define(spec, schemas).thenApply(done -> member("dataset", dataset));
+    }
+
+    CompletableFuture<Json.Content> delete(String dataset, JsonNode json) {
+        caller.require(Right.ADMIN, dataset);
+        if (!new JsonObject(json, "confirm").flag("confirm")) {
+            throw Inputs.invalid("To delete the dataset and all its data for good, send {\"confirm\": true}");
+        }
+        return catalog.delete(dataset).thenApply(done -> member("deleted", dataset));
+    }
+
+    CompletableFuture<Json.Content> cut(String dataset, JsonNode json) {
+        caller.require(Right.WRITE, dataset);
+        var _ = new JsonObject(json);
+        return catalog.cut(dataset).thenApply(cut -> member("cut", cut));
+    }
+
+    private static Json.Content member(String name, String text) {
+        return out -> {
+            out.writeStartObject();
+            out.writeStringField(name, text);
+            out.writeEndObject();
+        };
+    }
+}

@@ -1,0 +1,283 @@
+"""A Feast online store. In feature_store.yaml, its type is tarn.feast.TarnOnlineStore.
+
+Each feature view is a dataset, PROJECT.VIEW, ordered by event time. A feature is a column that holds Feast's own
+encoding of its value, so every type comes back exactly.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from typing import Any, Literal, TypeVar
+
+from feast.infra.key_encoding_utils import serialize_entity_key
+from feast.infra.online_stores.online_store import OnlineStore
+from feast.infra.supported_async_methods import SupportedAsyncMethods
+from feast.protos.feast.types.Value_pb2 import Value
+from feast.repo_config import FeastConfigBaseModel, RepoConfig
+
+from . import Client, Credentials, Put, Session, TarnError
+
+T = TypeVar("T")
+Row = tuple[datetime | None, dict[str, Value] | None]
+
+_KEY = "_entity_key"
+_TIME = "_event_micros"
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_KEYS_PER_GET = 10_000
+_GETS_PER_CALL = 1_000
+_KEYS_PER_CALL = 100_000
+_WRITE_ROWS = 2_000
+_WRITE_BYTES = 2 << 20
+_OVERLOAD_PAUSES_S = (0.5, 1, 2, 4, 8, 16)
+# After this long a saved write is readable everywhere, with no session.
+_FRESH_S = 10
+
+
+class TarnOnlineStoreConfig(FeastConfigBaseModel):
+    type: Literal["tarn.feast.TarnOnlineStore"] = "tarn.feast.TarnOnlineStore"
+    gateways: list[str]
+    """Nearest first."""
+    password_file: str | None = None
+    ca_file: str | None = None
+    partitions: int | None = None
+    """Of each new feature view's dataset."""
+
+
+@dataclass
+class _Read:
+    view: Any
+    keys: list[bytes]
+    features: list[str]
+    rows: list[Row] = field(default_factory=list)
+
+
+@dataclass
+class _Gathering:
+    """The reads of one request. Feast starts one task for each view, and the first of them fetches for all."""
+
+    may_block: bool
+    reads: list[_Read] = field(default_factory=list)
+    fetched: "asyncio.Future[None] | None" = None
+
+
+_gathering: ContextVar[_Gathering | None] = ContextVar("gathering", default=None)
+
+
+class TarnOnlineStore(OnlineStore):
+    def __init__(self) -> None:
+        self._clients: dict[int, Client] = {}
+        self._written: dict[str, tuple[Session[Any], float]] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Feast's compute engines send the store to their workers."""
+        return {"_clients": {}, "_written": {}}
+
+    @property
+    def async_supported(self) -> SupportedAsyncMethods:
+        return SupportedAsyncMethods(read=True, write=False)
+
+    def update(
+        self,
+        config: RepoConfig,
+        tables_to_delete: Sequence[Any],
+        tables_to_keep: Sequence[Any],
+        entities_to_delete: Sequence[Any],
+        entities_to_keep: Sequence[Any],
+        partial: bool,
+    ) -> None:
+        self.teardown(config, tables_to_delete, entities_to_delete)
+        self._for_each(config, self._define, tables_to_keep)
+
+    def teardown(self, config: RepoConfig, tables: Sequence[Any], entities: Sequence[Any]) -> None:
+        self._for_each(config, self._delete, tables)
+
+    def online_write_batch(
+        self, config: RepoConfig, table: Any, data: list[Any], progress: Callable[[int], Any] | None
+    ) -> None:
+        name = _dataset(config, table)
+        session = self._recent_session(name) or self._client(config).records(name).session()
+        for puts in _batches(config, data):
+            _write(session, puts)
+            self._written[name] = session, time.monotonic()
+            if progress:
+                progress(len(puts))
+
+    def online_read(
+        self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
+    ) -> list[Row]:
+        read = _read(config, table, entity_keys, requested_features)
+        self._fetch(config, [read])
+        return read.rows
+
+    async def online_read_async(
+        self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
+    ) -> list[Row]:
+        gathering = _gathering.get() or _Gathering(may_block=False)
+        read = _read(config, table, entity_keys, requested_features)
+        gathering.reads.append(read)
+        if gathering.fetched is None:
+            # It starts after the tasks of the other views, which were made before it.
+            gathering.fetched = asyncio.ensure_future(self._fetch_gathered(config, gathering))
+        await gathering.fetched
+        return read.rows
+
+    def get_online_features(self, *args: Any, **kwargs: Any) -> Any:
+        """Goes through Feast's async path, which alone asks for all views before it needs the first answer."""
+        return _finish(self._gather(True, *args, **kwargs))
+
+    async def get_online_features_async(self, *args: Any, **kwargs: Any) -> Any:
+        return await self._gather(False, *args, **kwargs)
+
+    async def close(self) -> None:
+        if client := self._clients.pop(os.getpid(), None):
+            self._written.clear()
+            client.close()
+
+    async def _gather(self, may_block: bool, /, *args: Any, **kwargs: Any) -> Any:
+        outer = _gathering.set(_Gathering(may_block))
+        try:
+            return await super().get_online_features_async(*args, **kwargs)
+        finally:
+            _gathering.reset(outer)
+
+    async def _fetch_gathered(self, config: RepoConfig, gathering: _Gathering) -> None:
+        reads, gathering.reads, gathering.fetched = gathering.reads, [], None
+        if gathering.may_block:
+            self._fetch(config, reads)
+        else:
+            await asyncio.to_thread(self._fetch, config, reads)
+
+    def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
+        client = self._client(config)
+        for call in _calls(reads):
+            gets = [(self._reader(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
+            for (read, _), table in zip(call, client.get_tables(gets), strict=True):
+                read.rows.extend(_rows(table, read.features))
+
+    def _reader(self, config: RepoConfig, view: Any) -> Any:
+        """It shows what this process has just written."""
+        dataset = self._client(config).records(_dataset(config, view))
+        written = self._recent_session(_dataset(config, view))
+        return dataset.session(written.token) if written else dataset
+
+    def _recent_session(self, name: str) -> Session[Any] | None:
+        session, when = self._written.get(name, (None, 0.0))
+        return session if time.monotonic() - when < _FRESH_S else None
+
+    def _define(self, config: RepoConfig, view: Any) -> None:
+        fields = [{"name": _KEY, "type": "bytes"}, {"name": _TIME, "type": "long"}]
+        features = [{"name": feature.name, "type": ["null", "bytes"]} for feature in view.features]
+        schema = {"type": "record", "name": "Features", "fields": fields + features}
+        dataset = self._client(config).records(_dataset(config, view))
+        dataset.define([_KEY], schema, order_by=_TIME, partitions=config.online_store.partitions)
+
+    def _delete(self, config: RepoConfig, view: Any) -> None:
+        self._written.pop(_dataset(config, view), None)
+        try:
+            self._client(config).records(_dataset(config, view)).drop()
+        except TarnError as error:
+            if error.code != "NOT_FOUND":
+                raise
+
+    def _for_each(self, config: RepoConfig, step: Callable[[RepoConfig, Any], None], views: Sequence[Any]) -> None:
+        self._client(config)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda view: step(config, view), views))
+
+    def _client(self, config: RepoConfig) -> Client:
+        """A forked process, such as a worker of the feature server, must not share its parent's connections."""
+        if os.getpid() not in self._clients:
+            options = config.online_store
+            if (options.password_file is None) != (options.ca_file is None):
+                raise ValueError("Give both password_file and ca_file, or neither")
+            credentials = options.password_file and Credentials(options.password_file, options.ca_file)
+            self._written = {}
+            self._clients = {os.getpid(): Client(options.gateways, credentials=credentials)}
+        return self._clients[os.getpid()]
+
+
+def _finish(work: Coroutine[Any, Any, T]) -> T:
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        pass
+    else:
+        # As in a notebook. A thread can run only one loop.
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(lambda: _finish(work)).result()
+    loop = asyncio.new_event_loop()
+    try:
+        return loop.run_until_complete(work)
+    finally:
+        loop.close()
+
+
+def _dataset(config: RepoConfig, view: Any) -> str:
+    return f"{config.project}.{view.name}"
+
+
+def _key(config: RepoConfig, entity_key: Any) -> bytes:
+    return serialize_entity_key(entity_key, config.entity_key_serialization_version)
+
+
+def _read(config: RepoConfig, view: Any, entity_keys: list[Any], features: list[str] | None) -> _Read:
+    keys = [_key(config, key) for key in entity_keys]
+    return _Read(view, keys, list(dict.fromkeys(features or (feature.name for feature in view.features))))
+
+
+def _calls(reads: list[_Read]) -> Iterator[list[tuple[_Read, list[bytes]]]]:
+    """One call, unless the reads are past a gateway's limits."""
+    call: list[tuple[_Read, list[bytes]]] = []
+    count = 0
+    for read in reads:
+        for start in range(0, len(read.keys), _KEYS_PER_GET):
+            keys = read.keys[start : start + _KEYS_PER_GET]
+            if count + len(keys) > _KEYS_PER_CALL or len(call) == _GETS_PER_CALL:
+                yield call
+                call, count = [], 0
+            call.append((read, keys))
+            count += len(keys)
+    if call:
+        yield call
+
+
+def _rows(table: Any, features: list[str]) -> Iterator[Row]:
+    columns = table.to_pydict()
+    for index, micros in enumerate(columns[_TIME]):
+        if micros is None:
+            yield None, None
+        else:
+            values = {name: Value.FromString(data) for name in features if (data := columns[name][index]) is not None}
+            yield _EPOCH + timedelta(microseconds=micros), values
+
+
+def _batches(config: RepoConfig, data: list[Any]) -> Iterator[list[Put]]:
+    puts: list[Put] = []
+    size = 0
+    for entity_key, values, event_time, _created in data:
+        row = {name: value.SerializeToString() for name, value in values.items()}
+        size += sum(len(name) + len(value) for name, value in row.items())
+        # Feast takes a time without a zone for UTC.
+        since_epoch = (event_time if event_time.tzinfo else event_time.replace(tzinfo=timezone.utc)) - _EPOCH
+        puts.append(Put(_key(config, entity_key), {**row, _TIME: since_epoch // timedelta(microseconds=1)}))
+        if len(puts) == _WRITE_ROWS or size >= _WRITE_BYTES:
+            yield puts
+            puts, size = [], 0
+    if puts:
+        yield puts
+
+
+def _write(session: Session[Any], puts: list[Put]) -> None:
+    for pause in _OVERLOAD_PAUSES_S:
+        try:
+            return session.write(puts)
+        except TarnError as error:
+            if error.code != "OVERLOADED":
+                raise
+        time.sleep(pause)
+    session.write(puts)

@@ -1,0 +1,85 @@
+"""The online store, through real Feast and a real cluster."""
+
+import asyncio
+import uuid
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pandas as pd
+import pytest
+
+import tarn
+
+feast = pytest.importorskip("feast")
+
+NOON = datetime.now(timezone.utc).replace(microsecond=0) - timedelta(days=1)
+COLUMNS = ["driver", "at", "trips", "name", "route"]
+
+
+def view(name: str, path: Path, *columns: str) -> Any:
+    types = {"trips": feast.types.Int64, "name": feast.types.String, "route": feast.types.Array(feast.types.Float32)}
+    return feast.FeatureView(
+        name=name,
+        entities=[driver()],
+        schema=[feast.Field(name=column, dtype=types[column]) for column in columns],
+        source=feast.FileSource(name="drivers", path=str(path), timestamp_field="at"),
+    )
+
+
+def driver() -> Any:
+    return feast.Entity(name="driver", join_keys=["driver"], value_type=feast.ValueType.INT64)
+
+
+def test_apply_materialize_read_and_tear_down(
+    gateway: str, client: tarn.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    project = f"p{uuid.uuid4().hex}"
+    (tmp_path / "feature_store.yaml").write_text(
+        f"project: {project}\nprovider: local\nregistry: registry.db\nentity_key_serialization_version: 3\n"
+        f"online_store:\n  type: tarn.feast.TarnOnlineStore\n  gateways: [{gateway}]\n  partitions: 2\n"
+    )
+    path = tmp_path / "drivers.parquet"
+    rows = [(1, NOON, 2**60 + 1, "é", [0.5, 1.0]), (2, NOON, 7, None, [2.0])]
+    pd.DataFrame(rows, columns=COLUMNS).to_parquet(path)
+    store = feast.FeatureStore(str(tmp_path))
+    store.apply([driver(), view("stats", path, "trips"), view("profile", path, "name")])
+    store.apply([driver(), view("stats", path, "trips", "route"), view("profile", path, "name")])
+    store.materialize(NOON - timedelta(hours=1), NOON + timedelta(hours=1))
+
+    features = ["stats:trips", "stats:route", "profile:name"]
+    entities = [{"driver": 2}, {"driver": 9}, {"driver": 1}]
+    expected: dict[str, list[Any]] = {
+        "driver": [2, 9, 1],
+        "trips": [7, None, 2**60 + 1],
+        "route": [[2.0], None, [0.5, 1.0]],
+        "name": [None, None, "é"],
+    }
+    paths = []
+    send = httpx.Client.send
+
+    def counted(http: httpx.Client, request: httpx.Request, **options: Any) -> httpx.Response:
+        paths.append(request.url.path)
+        return send(http, request, **options)
+
+    async def both_ways_in_a_running_loop() -> list[Any]:
+        awaited = await store.get_online_features_async(features, entities)
+        return [awaited.to_dict(), store.get_online_features(features, entities).to_dict()]
+
+    monkeypatch.setattr(httpx.Client, "send", counted)
+    answer = store.get_online_features(features, entities)
+    assert answer.to_dict() == expected
+    assert answer.to_dict(include_event_timestamps=True)["trips__ts"][0] == NOON.timestamp()
+    assert asyncio.run(both_ways_in_a_running_loop()) == [expected, expected]
+    assert paths == ["/v1/get"] * 3
+
+    late_and_new = [(1, NOON - timedelta(seconds=1), 0, "", [0.0]), (2, NOON + timedelta(seconds=1), 8, "", [0.0])]
+    store.write_to_online_store("stats", pd.DataFrame(late_and_new, columns=COLUMNS))
+    assert store.get_online_features(["stats:trips"], entities).to_dict()["trips"] == [8, None, 2**60 + 1]
+    many = store.get_online_features(["stats:trips"], {"driver": list(range(10_005))}).to_dict()["trips"]
+    assert many == [None, 2**60 + 1, 8] + [None] * 10_002
+
+    store.teardown()
+    with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
+        client.records(f"{project}.stats").get(b"k")

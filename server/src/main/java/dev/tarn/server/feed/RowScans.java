@@ -1,0 +1,178 @@
+package dev.tarn.server.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.RowPage;
+import dev.tarn.proto.ScanRows;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Budget;
+import dev.tarn.server.work.Resources;
+import dev.tarn.store.StreamState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out a replica's rows page by page, from a snapshot, under the budget for copies. A replica that has halted or
+ * can't catch up answers too, with its lag: with the log gone it may hold the last copy. Call it on the loop alone.
+ */
+final class RowScans {
+    /** Each pins files, and a copy of its replica's index. */
+    private static final int MOST_OPEN = 8;
+
+    private static final int PAGE_BYTES = 512 << 10;
+    private static final int ROW_OVERHEAD_BYTES = 16;
+    private static final long CATCH_UP_MS = 5_000;
+    private static final long PATIENCE_MS = 20_000;
+    private static final long IDLE_MS = 30_000;
+
+    private record Id(long datasetId, int partition, long scanId) {}
+
+    private final Resources resources;
+    private final Budget outbound;
+    private final Map<Id, Scan> open = new HashMap<>();
+
+    RowScans(Resources resources, Budget outbound) {
+        this.resources = resources;
+        this.outbound = outbound;
+    }
+
+    CompletableFuture<RowPage> answer(HostedReplica replica, ScanRows call) {
+        if (call.getScanId() == 0) {
+            requireWhole(replica, call.getVersion());
+            return completedFuture(standing(replica).build());
+        }
+        Id id = new Id(call.getDatasetId(), call.getPartition(), call.getScanId());
+        if (call.getPage() == 0 && !open.containsKey(id)) {
+            if (open.size() >= MOST_OPEN) {
+                throw new TarnException(ErrorCode.OVERLOADED, "This server is busy with other exports");
+            }
+            open.put(id, new Scan(id, replica));
+        }
+        Scan scan = open.get(id);
+        if (scan == null || scan.nextPage != call.getPage()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The scan has ended, or is at another page");
+        }
+        return scan.next(call);
+    }
+
+    private static HeldVersion requireWhole(HostedReplica replica, long number) {
+        HeldVersion version = replica.view().version(number);
+        StreamState stream = replica.stream().state();
+        if (version == null
+                || !stream.complete()
+                || stream.trim() > version.cut()
+                || replica.position() < version.minPosition()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica doesn't hold version " + number + " whole");
+        }
+        return version;
+    }
+
+    private static RowPage.Builder standing(HostedReplica replica) {
+        return RowPage.newBuilder()
+                .setPosition(replica.position())
+                .setLagMs(replica.lagMs())
+                .setSchemas(replica.dataset().getSchemasCount());
+    }
+
+    private final class Scan {
+        private static final long BUSY = -1;
+
+        private final Id id;
+        private final HostedReplica replica;
+        private final Activity activity;
+        private final StreamWriter writer;
+        private RowPage begun = RowPage.getDefaultInstance();
+        private volatile @Nullable RowCursor rows;
+        private Loop.Timer idle = () -> {};
+        private long nextPage;
+
+        Scan(Id id, HostedReplica replica) {
+            this.id = id;
+            this.replica = replica;
+            activity = replica.activity();
+            writer = replica.writer();
+        }
+
+        CompletableFuture<RowPage> next(ScanRows call) {
+            idle.cancel();
+            nextPage = BUSY;
+            RowCursor known = rows;
+            return (known == null ? begin(call) : completedFuture(known))
+                    .thenComposeAsync(this::page, resources.loop())
+                    .whenCompleteAsync(
+                            (page, failure) -> {
+                                if (failure != null || page.getLast()) {
+                                    close();
+                                } else {
+                                    nextPage = call.getPage() + 1;
+                                    idle = resources.loop().schedule(IDLE_MS, this::close);
+                                }
+                            },
+                            resources.loop());
+        }
+
+        private CompletableFuture<RowCursor> begin(ScanRows call) {
+            return replica.waiters()
+                    .until(() -> replica.position() >= call.getMinPosition(), CATCH_UP_MS)
+                    .thenCompose(reached -> {
+                        if (replica.position() < call.getMinPosition()) {
+                            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
+                        }
+                        HeldVersion version = requireWhole(replica, call.getVersion());
+                        begun = standing(replica).build();
+                        return replica.jobs().use(activity, resources.bulk().work(), () -> {
+                            RowCursor snapshot = writer.snapshot(version.layers());
+                            rows = snapshot;
+                            return snapshot;
+                        });
+                    });
+        }
+
+        private CompletableFuture<RowPage> page(RowCursor cursor) {
+            RowPage.Builder page =
+                    begun.toBuilder().setSchemas(replica.dataset().getSchemasCount());
+            return outbound.run(
+                    Budget.Use.REBUILD,
+                    id.datasetId(),
+                    PATIENCE_MS,
+                    () -> replica.jobs().use(activity, resources.slowWork(), () -> fill(page, cursor)),
+                    RowPage::getSerializedSize);
+        }
+
+        private static RowPage fill(RowPage.Builder page, RowCursor cursor) {
+            for (long bytes = 0; bytes < PAGE_BYTES; bytes += ROW_OVERHEAD_BYTES) {
+                try {
+                    RowCursor.Row row = cursor.next();
+                    if (row == null) {
+                        return page.setLast(true).build();
+                    }
+                    byte[] value = cursor.value(row);
+                    page.addRowsBuilder()
+                            .setKey(UnsafeByteOperations.unsafeWrap(row.key()))
+                            .setValue(UnsafeByteOperations.unsafeWrap(value));
+                    bytes += (long) row.key().length + value.length;
+                } catch (RowCursor.Oversized row) {
+                    page.addOversizedKeys(UnsafeByteOperations.unsafeWrap(row.key()));
+                    bytes += row.key().length;
+                }
+            }
+            return page.build();
+        }
+
+        private void close() {
+            open.remove(id);
+            RowCursor cursor = rows;
+            if (cursor != null) {
+                cursor.close();
+            }
+        }
+    }
+}
