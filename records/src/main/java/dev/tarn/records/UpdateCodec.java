@@ -38,11 +38,6 @@ public final class UpdateCodec {
         return encode(fields, (field, value) -> encodeValue(field, value, false));
     }
 
-    /** From text, as {@link Untyped} reads it. */
-    public FieldUpdates fromText(Map<String, String> fields) {
-        return fromJava(Maps.transformValues(fields, Untyped::of));
-    }
-
     /** Sets a row's own columns, other than the key's. */
     FieldUpdates fromRow(Map<String, ?> columns) {
         return encode(withoutKey(columns), (field, value) -> encodeValue(field, value, true));

@@ -100,7 +100,7 @@ class EvolutionTest {
         DatasetCodec both = codec(FIRST, SECOND);
         byte[] base = encode(old, "{'n':1,'note':'hi'}");
         FieldUpdates two = old.updates().fromJson(json("{'n':2,'note':null}"));
-        FieldUpdates three = both.updates().fromText(Map.of("n", "3", "tier", "4"));
+        FieldUpdates three = both.updates().fromJava(Map.of("n", Untyped.of("3"), "tier", Untyped.of("4")));
         assertThat(text(both, both.updates().merge(base, List.of(three, two)))).isEqualTo("{'tier':'4','n':2}");
         assertThat(both.updates().merge(base, List.of(two)))
                 .as("the same bytes on a replica that doesn't know the second schema yet")

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -204,9 +205,12 @@ class RandomEvolutionTest {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         new GenericDatumWriter<>(row.getSchema())
                 .write(row, EncoderFactory.get().directBinaryEncoder(bytes, null));
+        // A decoder that knows its length judges an array by the reader's items, and refuses some that are valid.
         return new GenericDatumReader<GenericRecord>(
                         row.getSchema(), reader, new GenericData().setFastReaderEnabled(false))
-                .read(null, DecoderFactory.get().binaryDecoder(bytes.toByteArray(), null));
+                .read(
+                        null,
+                        DecoderFactory.get().directBinaryDecoder(new ByteArrayInputStream(bytes.toByteArray()), null));
     }
 
     private GenericRecord bodyByAvro(byte[] value, int id) throws IOException {
