@@ -13,14 +13,16 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.Test;
 
-/** Follows the runbook to put one region in another's place, with no restart of the rest. */
+/** Follows the runbook to add and retire a log node, and to put one region in another's place, with no restart of the rest. */
 class RegionChangeIT {
     private static final byte[] LATER = {1};
 
@@ -32,14 +34,13 @@ class RegionChangeIT {
             try (TarnClient client = cluster.connect("east")) {
                 rows = cluster.createFilled(client, "rows");
             }
+            addAndRetireALogNode(cluster, rows);
+
             List<NodeConfig> north = List.of(
-                    inNorth(cluster.layout.node("east-gateway-1"), Role.LOG),
-                    inNorth(cluster.layout.node("central-gateway-1"), Role.CONTROLLER),
-                    inNorth(cluster.layout.node("west-gateway-1"), Role.SERVER));
-            ClusterConfig four = new ClusterConfig(
-                    cluster.layout.id(),
-                    Stream.concat(cluster.tarn.config().nodes().stream(), north.stream())
-                            .toList());
+                    on(cluster.layout.node("east-gateway-1"), "north", Role.LOG, 1),
+                    on(cluster.layout.node("central-gateway-1"), "north", Role.CONTROLLER, 1),
+                    on(cluster.layout.node("west-gateway-1"), "north", Role.SERVER, 1));
+            ClusterConfig four = with(cluster.tarn.config(), north);
             ClusterFile.write(cluster.tarn.file(), four);
             assertThat(cluster.tarn.run("cluster", "apply").stderr()).contains("adds a copy of the log in north");
             LocalCluster grown = LocalCluster.open(cluster.tarn.file().getParent());
@@ -72,6 +73,40 @@ class RegionChangeIT {
         }
     }
 
+    private static void addAndRetireALogNode(SmallCluster cluster, Dataset rows) throws IOException {
+        NodeConfig added = on(cluster.layout.node("east-controller-2"), "east", Role.LOG, 2);
+        ClusterConfig before = cluster.tarn.config();
+        ClusterFile.write(cluster.tarn.file(), with(before, List.of(added)));
+        cluster.tarn.tarn("cluster", "apply", "--confirm");
+        LocalCluster grown = LocalCluster.open(cluster.tarn.file().getParent());
+        grown.tieToThisProcess();
+        try {
+            grown.up();
+            awaitEasternCopies(cluster, rows, "east-log-1", "east-log-2");
+            ClusterFile.write(cluster.tarn.file(), before);
+            cluster.tarn.tarn("cluster", "apply", "--confirm");
+            awaitEasternCopies(cluster, rows, "east-log-1", "east-log-1");
+        } finally {
+            grown.stop(List.of(grown.node(added.name())));
+        }
+    }
+
+    private static void awaitEasternCopies(SmallCluster cluster, Dataset rows, String... nodes) {
+        soon().untilAsserted(() -> assertThat(
+                        cluster.describe(Topic.stream(rows)).partitions())
+                .flatMap(TopicPartitionInfo::replicas)
+                .filteredOn(broker -> broker.rack().equals("east"))
+                .map(Node::id)
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.of(nodes).map(KafkaLayout::brokerId).toList()));
+    }
+
+    private static ClusterConfig with(ClusterConfig cluster, List<NodeConfig> more) {
+        return new ClusterConfig(
+                cluster.id(),
+                Stream.concat(cluster.nodes().stream(), more.stream()).toList());
+    }
+
     private static void awaitMembers(SmallCluster cluster, Dataset rows, String... regions) {
         for (Topic topic : List.of(Topic.CONTROL, Topic.stream(rows))) {
             soon().untilAsserted(() -> assertThat(cluster.describe(topic).partitions())
@@ -91,9 +126,9 @@ class RegionChangeIT {
     }
 
     /** On the ports of a node that doesn't run. */
-    private static NodeConfig inNorth(NodeConfig unused, Role role) {
-        String name = "north-" + role + "-1";
+    private static NodeConfig on(NodeConfig unused, String region, Role role, int number) {
+        String name = region + "-" + role + "-" + number;
         String dir = Path.of(unused.dir()).resolveSibling(name).toString();
-        return new NodeConfig(name, role, "north", name, unused.host(), unused.listen(), unused.port(), dir);
+        return new NodeConfig(name, role, region, name, unused.host(), unused.listen(), unused.port(), dir);
     }
 }

@@ -1,6 +1,8 @@
 package dev.tarn.log;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import dev.tarn.proto.LogNode;
 import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
@@ -9,6 +11,7 @@ import dev.tarn.protocol.config.ExistingKafka;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -93,6 +96,40 @@ record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Intege
 
     boolean safe(List<Integer> replicas) {
         return regions.size() - regionsWithout(replicas).size() >= Math.min(SAFE_REGIONS, regions.size());
+    }
+
+    /**
+     * Moves copies from each region's fullest broker to its emptiest, until no two differ by more than one. A region
+     * with a broker down is left alone.
+     *
+     * @param partitions each with exactly one broker in each region
+     */
+    List<List<Integer>> balance(List<List<Integer>> partitions) {
+        List<List<Integer>> balanced =
+                partitions.stream().<List<Integer>>map(ArrayList::new).toList();
+        for (List<Integer> ids : idsByRegion) {
+            if (!up.containsAll(ids)) {
+                continue;
+            }
+            Multiset<Integer> copies = HashMultiset.create();
+            balanced.forEach(copies::addAll);
+            Comparator<Integer> byCopies = Comparator.comparingInt(copies::count);
+            // Each pass lowers only the fullest, so one that started below them has to wait for the next.
+            for (boolean moved = true; moved; ) {
+                moved = false;
+                for (List<Integer> replicas : balanced) {
+                    int place = Iterables.indexOf(replicas, ids::contains);
+                    int held = copies.count(replicas.get(place));
+                    Integer emptiest = Collections.min(ids, byCopies);
+                    if (held == copies.count(Collections.max(ids, byCopies)) && held > copies.count(emptiest) + 1) {
+                        copies.remove(replicas.set(place, emptiest));
+                        copies.add(emptiest);
+                        moved = true;
+                    }
+                }
+            }
+        }
+        return balanced;
     }
 
     /** Keeps each copy that is on a member, in its order, and adds one for each region that has none. */

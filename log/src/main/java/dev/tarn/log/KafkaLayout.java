@@ -59,6 +59,10 @@ public final class KafkaLayout {
                 >>> 2;
     }
 
+    boolean ownsBrokers() {
+        return cluster.kafka() == null;
+    }
+
     public List<NodeConfig> brokers() {
         return cluster.nodes(Role.LOG);
     }

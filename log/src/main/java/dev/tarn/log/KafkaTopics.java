@@ -115,7 +115,15 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
                 danger,
-                !moves(topic, found).isEmpty());
+                !moves(topic, found).isEmpty() || moving(found));
+    }
+
+    /** A partition that moves has its old and its new copy for the while. */
+    private boolean moving(TopicDescription found) {
+        return layout.ownsBrokers()
+                && found.partitions().stream()
+                        .anyMatch(partition ->
+                                partition.replicas().size() > brokers.regions().size());
     }
 
     CompletableFuture<Void> repair(Topic topic) {
@@ -153,12 +161,24 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                         }));
     }
 
+    /** A push's topic is soon deleted, and an existing Kafka's load is its owner's to spread. */
     private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
+        List<List<Integer>> now =
+                found.partitions().stream().map(KafkaTopics::replicas).toList();
+        List<List<Integer>> wanted = IntStream.range(0, now.size())
+                .mapToObj(partition -> brokers.repair(topic, partition, now.get(partition)))
+                .toList();
+        boolean settled = wanted.equals(now)
+                && now.stream()
+                        .allMatch(
+                                replicas -> replicas.size() == brokers.regions().size());
+        if (settled && topic.kind() == Topic.Kind.STREAM && layout.ownsBrokers()) {
+            wanted = brokers.balance(now);
+        }
         Map<TopicPartition, List<Integer>> moves = new HashMap<>();
-        for (TopicPartitionInfo partition : found.partitions()) {
-            List<Integer> repaired = brokers.repair(topic, partition.partition(), replicas(partition));
-            if (!repaired.equals(replicas(partition))) {
-                moves.put(new TopicPartition(found.name(), partition.partition()), repaired);
+        for (int partition = 0; partition < now.size(); partition++) {
+            if (!wanted.get(partition).equals(now.get(partition))) {
+                moves.put(new TopicPartition(found.name(), partition), wanted.get(partition));
             }
         }
         return moves;

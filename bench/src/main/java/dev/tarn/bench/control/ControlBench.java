@@ -93,6 +93,9 @@ public final class ControlBench implements AutoCloseable {
         loseController();
         fleet.close();
         await("the servers to be missed", () -> serversUp() <= 1);
+        datasets.append(plane.state().getRemovedServersList().stream()
+                .map(name -> Command.newBuilder()
+                        .setDrainServer(SetDrained.newBuilder().setName(name))));
         fleet = new Fleet(plane.config(), servers, plane::holdings);
         startAll("All servers start, with no saved state");
         fleet.close();

@@ -2,6 +2,7 @@ package dev.tarn.bench.control;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
@@ -127,13 +128,16 @@ final class LightServer implements CallHandler {
         copiedAtMs = running;
     }
 
-    /** Replaces what an update holds with an empty state at the same offset. */
+    /** Replaces what an update holds with an empty state at the same position. */
     private record OffsetsOnly(Transport sockets) implements Transport {
         @Override
         public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
             return sockets.call(address, call, timeoutMs).thenApply(reply -> {
                 StateUpdate update = reply.getStateUpdate();
+                LogPosition position = update.getPosition();
                 ClusterState empty = ControlFold.EMPTY.toBuilder()
+                        .setLogId(position.getLogId())
+                        .addAllClaims(position.hasLastClaim() ? List.of(position.getLastClaim()) : List.of())
                         .setNextOffset(update.getNextOffset())
                         .build();
                 return Reply.newBuilder()

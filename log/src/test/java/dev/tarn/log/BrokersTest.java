@@ -1,0 +1,54 @@
+package dev.tarn.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BrokersTest {
+    private static final List<String> REGIONS = List.of("central", "east", "west");
+    private static final List<List<Integer>> IDS = List.of(List.of(1, 2, 3), List.of(4, 5), List.of(6));
+
+    @Test
+    void aNewTopicAvoidsDeadBrokersButLeavesNoRegionOut() {
+        Brokers brokers = new Brokers(REGIONS, IDS, Set.of(1, 3, 4));
+        assertThat(copies(place(brokers, 60)).elementSet()).containsExactlyInAnyOrder(1, 3, 4, 6);
+        assertThat(place(brokers, 60)).allMatch(brokers::safe);
+    }
+
+    @Test
+    void aBrokerThatWasAwayTakesItsShareAndNoMoreMoves() {
+        List<List<Integer>> uneven = place(new Brokers(REGIONS, IDS, Set.of(1, 3, 4, 6)), 60);
+        Brokers brokers = new Brokers(REGIONS, IDS, Set.of(1, 2, 3, 4, 6));
+        List<List<Integer>> balanced = brokers.balance(uneven);
+
+        assertThat(List.of(1, 2, 3)).allMatch(broker -> copies(balanced).count(broker) == 20);
+        assertThat(copies(balanced).count(5)).isZero();
+        assertThat(IntStream.range(0, 60).filter(i -> !balanced.get(i).equals(uneven.get(i))))
+                .hasSize(20);
+        assertThat(brokers.balance(balanced)).isEqualTo(balanced);
+    }
+
+    @Test
+    void aRepairKeepsTheCopiesThatAreOnMembers() {
+        Brokers brokers = new Brokers(REGIONS, IDS, Set.of(1, 2, 3, 4, 6));
+        assertThat(brokers.safe(List.of(2, 3, 6))).isFalse();
+        assertThat(brokers.repair(Topic.CONTROL, 0, List.of(6, 99, 2))).containsExactly(6, 2, 4);
+    }
+
+    private static List<List<Integer>> place(Brokers brokers, int partitions) {
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> brokers.place(Topic.stream(7), partition, ""))
+                .toList();
+    }
+
+    private static Multiset<Integer> copies(List<List<Integer>> partitions) {
+        Multiset<Integer> copies = HashMultiset.create();
+        partitions.forEach(copies::addAll);
+        return copies;
+    }
+}
