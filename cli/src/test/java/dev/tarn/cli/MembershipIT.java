@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.Topic;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -26,6 +27,7 @@ import dev.tarn.testing.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +43,19 @@ import org.junit.jupiter.api.io.TempDir;
 class MembershipIT {
     private static SmallCluster cluster;
     private static TarnClient client;
+    private static CommandResult wrongFounder;
 
     @TempDir
     Path temp;
 
     @BeforeAll
-    static void start() {
+    static void start(@TempDir Path dir) throws IOException {
         cluster = new SmallCluster("east-controller-2");
+        assertThat(cluster.tarn.local().start(cluster.nodes(Role.LOG), Duration.ofMinutes(5)))
+                .isEmpty();
+        Path alone = dir.resolve("east.toml");
+        ClusterFile.write(alone, only(config(), node -> node.region().equals("east")));
+        wrongFounder = cluster.tarn.run("controller", "east-controller-1", "--cluster", alone.toString());
         cluster.tarn.local().up();
         client = cluster.connect("east");
         cluster.createFilled(client, "rows");
@@ -70,6 +78,14 @@ class MembershipIT {
         cluster.tarn.local().kill(cluster.tarn.local().nodes(node -> node.name().startsWith("west-controller")));
         ClusterConfig alone = only(config(), node -> node.region().equals("west"));
         assertRefused(alone, "west-controller-1", "lacks a copy of the log in central, a copy of the log in east");
+    }
+
+    @Test
+    void suchAControllerDoesNotFoundTheLogEither() throws Exception {
+        assertThat(wrongFounder.exitCode()).isEqualTo(1);
+        assertThat(wrongFounder.stderr()).contains("may not start", "it has 1 of its 3 voters");
+        assertThat(cluster.describe(Topic.CONTROL).partitions().getFirst().replicas())
+                .hasSize(3);
     }
 
     @Test

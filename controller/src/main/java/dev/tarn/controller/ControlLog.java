@@ -49,7 +49,7 @@ final class ControlLog {
     private final LogAdmin admin;
     private final Founding founding;
     private final StateFeed feed;
-    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private final CompletableFuture<String> refusal;
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
 
     /** Records read from a trimmed log, until the snapshot that they follow turns up. */
@@ -72,6 +72,7 @@ final class ControlLog {
         this.log = log;
         this.admin = admin;
         this.founding = founding;
+        this.refusal = founding.refusal();
         this.feed = new StateFeed(loop, ControlFold.EMPTY);
     }
 

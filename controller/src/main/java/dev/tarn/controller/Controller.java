@@ -91,7 +91,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 loop,
                 environment.log(),
                 admin,
-                new Founding(environment.log(), admin, witnesses, Memberships.of(cluster)));
+                new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
         commands = new Commands(loop, new Cuts(cluster, environment, log), log, admin);
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));

@@ -22,8 +22,9 @@ import java.util.concurrent.CompletableFuture;
  * empty log is a lost log.
  *
  * @param members by this controller's cluster file
+ * @param refusal completes, with the difference, if that file disagrees with the log that the controller finds
  */
-record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members) {
+record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, CompletableFuture<String> refusal) {
     /** Completes with a topic that has records. Fails with CONFLICT if there is none, and none may be founded. */
     CompletableFuture<Topic> open(ClusterState held) {
         return admin.describe(Topic.CONTROL)
@@ -42,7 +43,11 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members) {
                     if (sign.isPresent()) {
                         throw new TarnException(ErrorCode.CONFLICT, "The control log is gone, though " + sign.get());
                     }
-                    return admin.checkMembers(members);
+                    return admin.checkMembers(members).whenComplete((_, failure) -> {
+                        if (failure != null && TarnException.from(failure).code() == ErrorCode.CONFLICT) {
+                            refusal.complete(TarnException.from(failure).getMessage());
+                        }
+                    });
                 })
                 .thenCompose(_ -> admin.create(Topic.CONTROL, 1))
                 .thenApply(Topic.CONTROL::withIdentity)

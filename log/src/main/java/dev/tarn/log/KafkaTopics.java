@@ -2,7 +2,6 @@ package dev.tarn.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.HashMap;
@@ -40,22 +39,24 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     private static final int MOVES_AT_ONCE = 4;
 
     CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
-        List<List<Integer>> steps =
-                Lists.partition(IntStream.range(0, partitions).boxed().toList(), PARTITIONS_PER_REQUEST);
+        List<List<Integer>> placed = IntStream.range(0, partitions)
+                .mapToObj(partition -> brokers.place(topic, partition, leadingRegion))
+                .toList();
+        List<List<Integer>> copies = isKeptEven(topic) ? brokers.balance(placed) : placed;
         String name = layout.name(topic);
+        Map<Integer, List<Integer>> first = IntStream.range(0, Math.min(partitions, PARTITIONS_PER_REQUEST))
+                .boxed()
+                .collect(Collectors.toMap(partition -> partition, copies::get));
         CompletableFuture<Long> identity = unless(
                         TopicExistsException.class,
-                        admin.createTopics(List.of(request(topic, steps.get(0), leadingRegion)))
+                        admin.createTopics(List.of(new NewTopic(name, first).configs(settings(topic))))
                                 .topicId(name))
                 .thenCompose(made -> made.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> description(topic).thenApply(TopicDescription::topicId)))
                 .thenApply(TopicIdentities::of);
-        for (List<Integer> step : steps.subList(1, steps.size())) {
-            NewPartitions more = NewPartitions.increaseTo(
-                    step.get(0) + step.size(),
-                    step.stream()
-                            .map(partition -> brokers.place(topic, partition, leadingRegion))
-                            .toList());
+        for (int from = first.size(); from < partitions; from += PARTITIONS_PER_REQUEST) {
+            int to = Math.min(partitions, from + PARTITIONS_PER_REQUEST);
+            NewPartitions more = NewPartitions.increaseTo(to, copies.subList(from, to));
             identity = identity.thenCompose(id -> unless(
                             InvalidPartitionsException.class,
                             admin.createPartitions(Map.of(name, more)).all())
@@ -64,11 +65,9 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         return identity;
     }
 
-    private NewTopic request(Topic topic, List<Integer> partitions, String leadingRegion) {
-        Map<Integer, List<Integer>> assignment = partitions.stream()
-                .collect(Collectors.toMap(
-                        partition -> partition, partition -> brokers.place(topic, partition, leadingRegion)));
-        return new NewTopic(layout.name(topic), assignment).configs(settings(topic));
+    /** A push's topic is soon deleted, and an existing Kafka's load is its owner's to spread. */
+    private boolean isKeptEven(Topic topic) {
+        return topic.kind() == Topic.Kind.STREAM && layout.ownsBrokers();
     }
 
     CompletableFuture<Optional<TopicStatus>> describe(Topic topic) {
@@ -161,7 +160,6 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                         }));
     }
 
-    /** A push's topic is soon deleted, and an existing Kafka's load is its owner's to spread. */
     private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
         List<List<Integer>> now =
                 found.partitions().stream().map(KafkaTopics::replicas).toList();
@@ -172,7 +170,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 && now.stream()
                         .allMatch(
                                 replicas -> replicas.size() == brokers.regions().size());
-        if (settled && topic.kind() == Topic.Kind.STREAM && layout.ownsBrokers()) {
+        if (settled && isKeptEven(topic)) {
             wanted = brokers.balance(now);
         }
         Map<TopicPartition, List<Integer>> moves = new HashMap<>();
