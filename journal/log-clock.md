@@ -39,7 +39,7 @@ round trips. So the index gives a guess, two records confirm it, and only a wron
 ## What I got wrong
 
 I took the brokers for the only victims. In `tarn chaos clock-steps`, a region whose clock had stepped back 10 minutes looked
-healthy until another region was lost. Its servers' heartbeats then expired, and a push took 23 s. Kafka's clients time the
+healthy until another region was lost. Its servers' heartbeats then expired unsent. Kafka's clients time the
 refresh of their metadata by the wall clock, so they would not look for a new leader for 10 minutes. They take no clock from
 outside, and replacing a consumer, a producer and an admin client at each step would have been three mechanisms. Tarn's
 processes replace Kafka's `SystemTime` class instead. An application that embeds the Java client keeps Kafka's own, so such a

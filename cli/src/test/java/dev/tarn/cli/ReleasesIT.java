@@ -60,6 +60,23 @@ class ReleasesIT {
     }
 
     @Test
+    void aFirstPushOverAStreamIsGuardedAndCanBeUndone() throws IOException {
+        create("streams");
+        Session session = write(0, 1_000);
+        assertThat(cluster.tarn("dataset", "list").findParents("name").stream()
+                        .filter(row -> row.get("name").asText().equals(name)))
+                .singleElement()
+                .satisfies(row -> assertThat(row.get("keys").asInt()).isEqualTo(1_000));
+        assertThat(cluster.run("push", name, rows("tiny"), "--as-of=now").stderr())
+                .contains("1000 streamed", "--confirm");
+        assertThat(read(east, ReadOptions.in(session))).isEqualTo("0: streamed streamed");
+        push("tiny", "--confirm");
+        assertThat(read(east, ReadOptions.in(session))).isEqualTo("1: tiny tiny");
+        cluster.tarn("rollback", name);
+        assertThat(read(west, ReadOptions.in(session))).isEqualTo("2: streamed streamed");
+    }
+
+    @Test
     void aCanaryIsServedInOneRegionAndFollowsItsSessions() throws IOException {
         create("trial");
         push("old");

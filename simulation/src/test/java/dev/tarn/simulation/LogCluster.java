@@ -6,10 +6,12 @@ import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /** The log, and what stands between it and its users. */
 final class LogCluster {
@@ -30,6 +32,7 @@ final class LogCluster {
     private final MemoryConnection memory;
     private final List<Outage> outages = new ArrayList<>();
     private final List<Runnable> waiting = new ArrayList<>();
+    private final LongSummaryStatistics skews = LongStream.of(0).summaryStatistics();
     private long clockSkewMs;
 
     LogCluster(Scheduler scheduler, RandomGenerator random, Truth truth, StreamAudit streams) {
@@ -82,6 +85,12 @@ final class LogCluster {
     /** As when a broker with another clock takes over. */
     void setClockSkewMs(long clockSkewMs) {
         this.clockSkewMs = clockSkewMs;
+        skews.accept(clockSkewMs);
+    }
+
+    /** The most that the log's clock has gained or lost between any two moments. */
+    long clockRangeMs() {
+        return skews.getMax() - skews.getMin();
     }
 
     private long wallClockMs() {

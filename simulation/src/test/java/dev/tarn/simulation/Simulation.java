@@ -162,6 +162,7 @@ final class Simulation {
     }
 
     private Checker.Result check() {
+        world.history.add(new Event.TimeToLive(world.shape.ttlMs(), world.log.clockRangeMs()));
         return Checker.check(List.of(world.history), new Checker.Minimum(1, 0));
     }
 

@@ -119,9 +119,7 @@ final class Traffic {
     }
 
     private long[] someKeys() {
-        return random.longs(1 + random.nextInt(Rows.KEYS), 0, Rows.KEYS)
-                .distinct()
-                .toArray();
+        return random.longs(1 + random.nextInt(Rows.KEYS), 0, Rows.KEYS).toArray();
     }
 
     private CompletableFuture<?> write(SimClient client, User user) {
@@ -186,7 +184,7 @@ final class Traffic {
                             .mapToObj(i -> Rows.decode(keys[i], result.values().get(i)))
                             .toList();
                     answers.forEach(answer -> checkAgainstLog(user, result, answer));
-                    // The history checker knows no time to live, so there it judges all but the values.
+
                     record(new Event.Read(
                             client.region(),
                             user.id,
@@ -194,7 +192,7 @@ final class Traffic {
                             scheduler.nowMs(),
                             result.version(),
                             result.lagMs(),
-                            world.shape.ttlMs() == 0 ? answers : List.of(),
+                            answers,
                             settled));
                 },
                 failure -> {

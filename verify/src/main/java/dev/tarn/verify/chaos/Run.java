@@ -196,6 +196,10 @@ public final class Run implements AutoCloseable {
         return client;
     }
 
+    public void startMerges() {
+        traffic.startMerges();
+    }
+
     /** For measuring on an idle cluster. */
     public void withoutTraffic(Runnable work) {
         clients.keySet().forEach(traffic::leave);

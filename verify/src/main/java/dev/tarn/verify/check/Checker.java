@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 public final class Checker {
     public static final long FRESH_MS = 10_000;
     /** Each hop rounds a lag to whole milliseconds. */
-    private static final long LAG_SLACK_MS = 5;
+    static final long LAG_SLACK_MS = 5;
 
     /** The least traffic that makes a verdict mean something. */
     public record Minimum(long reads, long savedWrites) {}
@@ -84,6 +84,7 @@ public final class Checker {
     public static Result check(List<History> histories, Minimum minimum) {
         Checker checker = new Checker(histories);
         histories.forEach(history -> checker.new Replay(history).run());
+        histories.forEach(history -> Merges.check(history, checker.versions, checker.findings));
         checker.checkCoverage(minimum);
         return new Result(checker.findings.verdicts(), checker.staleReads);
     }

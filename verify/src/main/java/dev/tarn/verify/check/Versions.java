@@ -26,7 +26,7 @@ final class Versions {
      * @param baseStamp what its cells hold before any write from the cut on: the push's stamp, or EMPTY
      * @param minPosition the highest cut of this version and all before it
      */
-    record Footing(long cut, long baseStamp, long minPosition) {}
+    record Footing(long pushId, long cut, long baseStamp, long minPosition) {}
 
     private final NavigableMap<Long, VersionSeen> byNumber = new TreeMap<>();
     private final Map<Long, long[]> minPositions = new HashMap<>();
@@ -98,6 +98,7 @@ final class Versions {
         int partition = Keys.partition(key, partitions());
         PushBegun push = pushes.get(version.pushId());
         boolean inBase = push != null && Keys.inBase(key, push.pushId(), push.keys());
-        return new Footing(version.cut().get(partition), inBase ? -version.pushId() : 0, minPosition[partition]);
+        return new Footing(
+                version.pushId(), version.cut().get(partition), inBase ? -version.pushId() : 0, minPosition[partition]);
     }
 }

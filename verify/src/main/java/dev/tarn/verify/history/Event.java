@@ -73,6 +73,19 @@ public sealed interface Event {
     /** The control state showed this version on trial in one region. Others needn't serve it. */
     record CanarySeen(VersionSeen version) implements Event {}
 
+    /**
+     * An addition or an append to one of the {@link Tallies}. It is recorded when it is sent, and again once it is saved.
+     * Its first copy in the log lies between the two offsets. Until it is saved, its time and its highest offset are
+     * Long.MAX_VALUE.
+     */
+    record Merge(long id, long key, long startMs, long savedMs, long lowestOffset, long highestOffset)
+            implements Event {}
+
+    /** One of the {@link Tallies}, as the one session that reads them saw it. */
+    record TallyRead(
+            long key, long startMs, long endMs, long version, long lagMs, long count, List<Long> items, boolean settled)
+            implements Event {}
+
     /** The outcome of comparing all replicas. */
     record Compared(int replicas, List<String> findings) implements Event {}
 

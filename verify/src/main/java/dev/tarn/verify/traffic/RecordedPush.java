@@ -14,6 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Event;
 import dev.tarn.verify.history.History;
 import dev.tarn.verify.history.Keys;
+import dev.tarn.verify.history.Tallies;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class RecordedPush {
     private final History history;
     private final int keys;
     private final List<TaskResult> tasks = new ArrayList<>();
-    private int nextKey;
+    private int nextKey = -Tallies.KEYS.size();
 
     /** An as-of that lies before the push. Its cut must fall between the two times, which are on the loop's clock. */
     public record Moment(AsOf asOf, long earliestMs, long latestMs) {
@@ -104,14 +105,24 @@ public final class RecordedPush {
         return job.seal(tasks, PushJob.Option.CONFIRM);
     }
 
+    /** All stages after the first, for a push that is loaded and not served. */
+    public CompletableFuture<PushResult> hold() {
+        return writeUpTo(1).thenCompose(_ -> {
+            history.add(new Event.PushSealed(job.target().pushId()));
+            return job.commit(tasks, PushJob.Option.CONFIRM, PushJob.Option.HOLD);
+        });
+    }
+
     private void writeRows(TaskWriter task, int from, int end, CompletableFuture<TaskResult> result) {
         DatasetCodec codec = DatasetCodec.of(job.dataset());
         long pushId = job.target().pushId();
         CompletableFuture<Void> room = completedFuture(null);
         int key = from;
         for (; key < Math.min(end, from + ROWS_PER_TURN) && room.state() == Future.State.SUCCESS; key++) {
-            if (Keys.inBase(key, pushId, keys)) {
-                room = task.putAsync(Keys.bytes(key), codec.values().fromJava(Rows.fields(key, -pushId)));
+            if (key < 0 || Keys.inBase(key, pushId, keys)) {
+                room = task.putAsync(
+                        Keys.bytes(key),
+                        codec.values().fromJava(key < 0 ? Rows.tally(pushId) : Rows.fields(key, -pushId)));
             }
         }
         int next = key;

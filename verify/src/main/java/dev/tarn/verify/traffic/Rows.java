@@ -4,6 +4,7 @@ import dev.tarn.client.RecordWrite;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
+import dev.tarn.verify.history.Tallies;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -19,6 +20,8 @@ final class Rows {
               {"name": "whole", "type": "long", "default": 0},
               {"name": "x", "type": "long", "default": 0},
               {"name": "y", "type": "long", "default": 0},
+              {"name": "count", "type": "long", "default": 0},
+              {"name": "items", "type": {"type": "array", "items": "long"}, "default": []},
               {"name": "filler", "type": "bytes", "default": ""}]}""";
 
     private static final int FILLER_BYTES = 100;
@@ -36,6 +39,10 @@ final class Rows {
 
     static Map<String, Object> fields(long key, long stamp) {
         return Map.of("whole", stamp, "x", stamp, "y", stamp, "filler", filler(key, stamp));
+    }
+
+    static Map<String, Object> tally(long pushId) {
+        return Map.of("count", Tallies.pushedCount(pushId), "items", Tallies.pushedItems(pushId));
     }
 
     static RecordWrite write(long key, Change change, long stamp) {

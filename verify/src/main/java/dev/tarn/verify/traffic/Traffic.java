@@ -68,6 +68,8 @@ public final class Traffic {
     private final Queue<Visitor> visitors = new ArrayDeque<>();
     private final Set<Event> versionsSeen = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopping = new CompletableFuture<>();
+    private @Nullable MergeTraffic merges;
     private long lastId;
     private int inFlight;
     private boolean stopped;
@@ -108,10 +110,37 @@ public final class Traffic {
         });
     }
 
+    /** Adds counters and lists to the traffic. Only one recorder may, and only without a time to live. */
+    public void startMerges() {
+        loop.execute(() -> {
+            merges = new MergeTraffic(
+                    plan.dataset(),
+                    loop,
+                    random,
+                    history,
+                    () -> requireNonNull(clients.get(anyRegion())),
+                    this::noteVersions,
+                    new Session());
+            inFlight++;
+            merges.run(stopping)
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                if (failure != null) {
+                                    history.add(new Event.Compared(
+                                            0, List.of("The merges ended early: " + describe(failure))));
+                                }
+                                inFlight--;
+                                checkDrained();
+                            },
+                            loop);
+        });
+    }
+
     /** Sends no more, and completes when all that was sent has an outcome. */
     public CompletableFuture<Void> stop() {
         loop.execute(() -> {
             stopped = true;
+            stopping.complete(null);
             checkDrained();
         });
         return drained;
@@ -282,6 +311,10 @@ public final class Traffic {
             for (String region : clients.keySet()) {
                 done = done.thenComposeAsync(_ -> get(region, keys, null, true), loop);
             }
+        }
+        MergeTraffic tallies = merges;
+        for (TarnClient client : clients.values()) {
+            done = tallies == null ? done : done.thenComposeAsync(_ -> tallies.read(client, true), loop);
         }
         return done;
     }

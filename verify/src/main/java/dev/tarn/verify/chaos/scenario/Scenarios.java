@@ -67,7 +67,12 @@ public final class Scenarios {
             new Scenario(
                     "clock-steps",
                     "A region's clock starts hours wrong and steps both ways, through pushes by time and expiry",
-                    Clocks::steps));
+                    Clocks::steps,
+                    Clocks.TIME_TO_LIVE),
+            new Scenario(
+                    "merges",
+                    "Counters and lists go through a cut, two canaries, a lost region, a rebuild and a rollback",
+                    Releases::merges));
 
     private Scenarios() {}
 
