@@ -16,9 +16,16 @@ final class DeltaBuilder {
 
     private final Map<String, FieldChange.Builder> changes = new LinkedHashMap<>();
 
+    private final Delta start;
+
     DeltaBuilder(Delta start) {
+        this.start = start;
         head = start.toBuilder().clearChanges().build();
         start.getChangesList().forEach(change -> changes.put(change.getColumn(), change.toBuilder()));
+    }
+
+    Delta start() {
+        return start;
     }
 
     long offset() {

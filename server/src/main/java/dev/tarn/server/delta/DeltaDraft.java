@@ -139,7 +139,7 @@ final class DeltaDraft {
                         key,
                         delta.getOffset(),
                         Kind.DELTA,
-                        setApart(key, delta, chunk).toByteString());
+                        setApart(key, delta, builder.start(), chunk).toByteString());
             }
         });
     }
@@ -159,9 +159,10 @@ final class DeltaDraft {
         return schemaId <= rules.codec().schemas().newestId();
     }
 
-    private Delta setApart(ByteString key, Delta delta, FeedChunkBuilder chunk) {
+    /** It takes no number of the delta before, which readers find until this one is indexed. */
+    private Delta setApart(ByteString key, Delta delta, Delta before, FeedChunkBuilder chunk) {
         BitSet used = new BitSet();
-        Deltas.parts(delta).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
+        Deltas.parts(before).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
         return Deltas.mapParts(delta, part -> {
             if (!part.hasInline() || part.getSize() <= rules.inlineBytes()) {
                 return part;

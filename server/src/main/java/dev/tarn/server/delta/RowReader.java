@@ -25,10 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what keys read as in one version, on one thread. It throws what a {@link Lookup} does. */
 public final class RowReader {
-    /** A key's parts and its delta are indexed within microseconds of each other. */
+    /** A try fails only if the key is put again meanwhile, or updated in two more chunks. */
     private static final int MAX_TRIES = 20;
 
-    private static final long RETRY_NANOS = 20_000;
 
     private final Layers layers;
     private final DatasetCodec codec;
@@ -78,7 +77,6 @@ public final class RowReader {
             try {
                 return resolve(entry.key(), delta(entry), state, fields, beforeReading);
             } catch (Overwritten _) {
-                LockSupport.parkNanos(RETRY_NANOS);
                 entry = find(found.key());
             }
         }
