@@ -19,7 +19,6 @@ import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowReader {
     /** A try fails only if the key is put again meanwhile, or updated in two more chunks. */
     private static final int MAX_TRIES = 20;
-
 
     private final Layers layers;
     private final DatasetCodec codec;

@@ -80,7 +80,8 @@ class DeltaBoundsTest {
             long first = round * 100L;
             write(100, i -> i % 2 == 0 ? add() : append(first + i, 5));
         }
-        assertThat(new Lookup(Care.TRUSTING).last(deltas.store(), KEY, 0).value()).hasSizeLessThan(120);
+        assertThat(new Lookup(Care.TRUSTING).last(deltas.store(), KEY, 0).value())
+                .hasSizeLessThan(120);
         assertThat(deltas.store().keys()).isEqualTo(1);
         assertThat(read().get("n")).isEqualTo(50_000L);
         assertThat(read().get("recent")).hasToString("[99991, 99993, 99995, 99997, 99999]");
@@ -94,7 +95,9 @@ class DeltaBoundsTest {
         for (int round = 0; round < 1000; round++) {
             write(2, i -> i == 0 ? add() : append(7, 100_000));
         }
-        assertThat((deltas.store().diskBytes() - before) / 1000).as("bytes a chunk").isLessThan(1200);
+        assertThat((deltas.store().diskBytes() - before) / 1000)
+                .as("bytes a chunk")
+                .isLessThan(1200);
         assertThat(deltas.store().keys()).as("parts").isLessThan(30);
         assertThat((List<?>) read().get("recent")).hasSize(51_000);
     }
@@ -138,7 +141,11 @@ class DeltaBoundsTest {
                 for (int round = 1; round <= 5000; round++) {
                     long n = round;
                     Map<String, Object> fields = Map.of("n", n, "text", text(n));
-                    write(1, _ -> n % 7 == 0 ? put(n) : record().setSet(CODEC.updates().fromJava(fields)));
+                    write(
+                            1,
+                            _ -> n % 7 == 0
+                                    ? put(n)
+                                    : record().setSet(CODEC.updates().fromJava(fields)));
                     write(3, i -> add().setKey(ByteString.copyFromUtf8(n + "-" + i)));
                     write(1, _ -> append(n, 300));
                 }
@@ -169,7 +176,10 @@ class DeltaBoundsTest {
     }
 
     private GenericRecord read() {
-        return CODEC.values().toRecord(new RowReader(deltas.layers(), CODEC, Care.TRUSTING).read(KEY).value());
+        return CODEC.values()
+                .toRecord(new RowReader(deltas.layers(), CODEC, Care.TRUSTING)
+                        .read(KEY)
+                        .value());
     }
 
     private void write(int count, IntFunction<StreamRecord.Builder> records) {
@@ -181,7 +191,8 @@ class DeltaBoundsTest {
                     return new LogRecord(from + i, 1, 1, record.build().toByteArray());
                 })
                 .toList();
-        assertThat(writer.write(logged, new RecordScreen(DATASET, 0), true).skipped()).isEmpty();
+        assertThat(writer.write(logged, new RecordScreen(DATASET, 0), true).skipped())
+                .isEmpty();
     }
 
     private static StreamRecord.Builder put(long n) {
@@ -197,7 +208,8 @@ class DeltaBoundsTest {
     }
 
     private static StreamRecord.Builder append(long item, int keepLast) {
-        return record().setAppend(CODEC.updates().items(Map.of("recent", List.of(item)))).setKeepLast(keepLast);
+        return record().setAppend(CODEC.updates().items(Map.of("recent", List.of(item))))
+                .setKeepLast(keepLast);
     }
 
     private static StreamRecord.Builder record() {
