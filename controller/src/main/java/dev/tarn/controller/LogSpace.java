@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -28,7 +29,7 @@ final class LogSpace {
     private static final long PERIOD_MS = 1_000;
 
     /** From a disk's measurement until an aborted push's topic is gone. */
-    private static final long REACTION_MS = 15_000;
+    private static final long REACTION_MS = 4_000;
 
     private static final long PUSH_RESERVE_BYTES = 1L << 30;
     private static final int PUSH_RESERVE_SHARE = 10;
@@ -120,9 +121,10 @@ final class LogSpace {
                     term.once(
                             new Abort(push.getId()),
                             () -> term.command(Command.newBuilder()
-                                    .setDataset(dataset.getSpec().getName())
-                                    .setDatasetId(dataset.getId())
-                                    .setAbortPush(abort)));
+                                            .setDataset(dataset.getSpec().getName())
+                                            .setDatasetId(dataset.getId())
+                                            .setAbortPush(abort))
+                                    .thenCompose(_ -> admin.delete(Topic.batch(dataset.getId(), push.getId()))));
                 }
             }
         }

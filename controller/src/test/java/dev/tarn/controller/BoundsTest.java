@@ -140,7 +140,8 @@ class BoundsTest {
             setFree(cluster, free, 50 * GB);
             cluster.loop.runFor(1_000);
         }
-        assertThat(free).isBetween(10 * GB, 20 * GB);
+        assertThat(free).isBetween(2 * GB, 6 * GB);
+        assertThat(cluster.join(cluster.admin.topics())).doesNotContain(Topic.batch(FakeCluster.DATASET_ID, 6));
 
         setFree(cluster, GB / 10, 50 * GB);
         cluster.loop.runFor(10_000);
