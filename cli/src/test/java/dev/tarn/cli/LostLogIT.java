@@ -40,6 +40,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Someone changes, deletes or empties the log behind the cluster's back. The later cases leave less of it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -124,7 +125,7 @@ class LostLogIT {
 
     @Test
     @Order(4)
-    void aStreamThatIsMadeAnewTakesNoWriteAndItsReplicasKeepWhatTheyHave() throws Exception {
+    void aStreamThatIsMadeAnewTakesNoWriteAndItsReplicasKeepWhatTheyHave(@TempDir Path dir) throws Exception {
         Dataset dataset = cluster.createFilled(client, "remade");
         Topic stream = Topic.stream(dataset);
         try (KafkaLogAdmin admin = new KafkaLogAdmin(cluster.tarn.config());
@@ -149,6 +150,10 @@ class LostLogIT {
         cluster.assertFilled("remade");
         assertThat(write("remade").outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
         soon().until(() -> write("kept").saved());
+
+        Path export = dir.resolve("remade.jsonl");
+        cluster.tarn.tarn("export", "remade", export.toString());
+        assertThat(Files.readAllLines(export)).hasSameSizeAs(KEYS);
     }
 
     @Test
