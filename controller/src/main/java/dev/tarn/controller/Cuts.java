@@ -1,5 +1,7 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tarn.log.ClockReading;
 import dev.tarn.log.Log;
 import dev.tarn.log.StreamMarks;
@@ -32,6 +34,11 @@ final class Cuts {
     /** Outlasts a failover of the log. */
     private static final long MARK_TIMEOUT_MS = 8_000;
 
+    // Each appends to every partition, and a search by time takes a thread and a consumer.
+    private static final int AT_ONCE = 16;
+    private static final int AT_ONCE_FOR_A_DATASET = 4;
+
+    private final Multiset<Long> resolving = HashMultiset.create();
     private final ClusterConfig cluster;
     private final Controller.Environment world;
     private final Loop loop;
@@ -54,6 +61,16 @@ final class Cuts {
 
     /** Completes with the request, its cut and its time filled in. Call it on the loop. */
     CompletableFuture<BeginPush> resolve(Dataset dataset, BeginPush begin) {
+        if (resolving.size() >= AT_ONCE || resolving.count(dataset.getId()) >= AT_ONCE_FOR_A_DATASET) {
+            return CompletableFuture.failedFuture(
+                    new TarnException(ErrorCode.OVERLOADED, "Too many pushes are beginning at once"));
+        }
+        CompletableFuture<BeginPush> resolved = surveyAndResolve(dataset, begin);
+        resolving.add(dataset.getId());
+        return resolved.whenCompleteAsync((_, _) -> resolving.remove(dataset.getId()), loop);
+    }
+
+    private CompletableFuture<BeginPush> surveyAndResolve(Dataset dataset, BeginPush begin) {
         long askedMs = loop.nowMs();
         return survey(dataset)
                 .thenComposeAsync(

@@ -10,8 +10,13 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -101,5 +106,19 @@ class CutsTest {
         assertThat(push.getAsOfMs()).isLessThanOrEqualTo(cluster.wallMs());
         assertThatThrownBy(() -> begin(taken.clone().addAllCut(List.of(first + 100, 0L, 0L))))
                 .hasMessageContaining("not one of this dataset's");
+    }
+
+    @Test
+    void aControllerTakesOnlyAFewCutsAtOnce() {
+        List<CompletableFuture<Reply>> replies = LongStream.rangeClosed(101, 110)
+                .mapToObj(id -> cluster.send("east-c0", FakeCluster.command().setBeginPush(now().setPushId(id))))
+                .toList();
+        cluster.loop.runFor(1_000);
+        assertThat(replies)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(6)
+                .allMatch(reply -> TarnException.from(reply.exceptionNow()).code() == ErrorCode.OVERLOADED);
+        cluster.join(cluster.send("east-c0", FakeCluster.command().setBeginPush(now().setPushId(111))));
+        assertThat(cluster.dataset().getPushesList()).hasSize(5);
     }
 }

@@ -173,6 +173,18 @@ class SparkWriteIT {
     }
 
     @Test
+    void theTextOfACutIsAnAsOf() throws IOException {
+        create("taken");
+        cluster.runWithInput("{\"id\":0,\"n\":-1}", "write", "taken", "-");
+        String cut = cluster.tarn("cut", "taken").get("cut").asText();
+        cluster.runWithInput("{\"id\":1,\"n\":-2}", "write", "taken", "-");
+        writer(spark.range(2).withColumn("n", col("id")), "taken")
+                .option("asOf", cut)
+                .save();
+        assertThat(export("taken")).containsExactlyInAnyOrder("{\"id\":0,\"n\":0}", "{\"id\":1,\"n\":-2}");
+    }
+
+    @Test
     void keysAndColumnsConvertAsTheyDoFromFiles() throws IOException {
         create("drift");
         writer(spark.sql("SELECT 1L id, named_struct('score', 1.5D) s, null note"), "drift")
