@@ -136,7 +136,7 @@ public final class BrokerNode implements RunningNode {
         return broker;
     }
 
-    /** Whether the node has caught up on every partition since it started, and votes if it is meant to. */
+    /** Whether the node has caught up on every partition since it started, and is neither fenced nor refusing. */
     @Override
     public boolean ready() {
         return !closed && runner().filter(KafkaRunner::isReady).isPresent();

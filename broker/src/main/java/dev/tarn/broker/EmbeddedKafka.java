@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import kafka.server.ControllerServer;
 import kafka.server.InitialFetchState;
@@ -161,9 +163,12 @@ final class EmbeddedKafka implements AutoCloseable {
         return end.epoch() != committed.getMetadataEpoch() || end.offset() < committed.getMetadataEnd();
     }
 
-    /** Once the broker has opened them all. */
+    /** Tarn's, once the broker has opened them all. */
     Optional<List<UnifiedLog>> logs() {
-        return loadedBroker().map(loaded -> List.copyOf(loaded.logManager().allLogs()));
+        return loadedBroker()
+                .map(loaded -> loaded.logManager().allLogs().stream()
+                        .filter(log -> KafkaFiles.isGuarded(log.topicPartition()))
+                        .toList());
     }
 
     private Optional<GuardedBroker> loadedBroker() {
@@ -184,6 +189,15 @@ final class EmbeddedKafka implements AutoCloseable {
         return Optional.ofNullable(broker)
                 .flatMap(started ->
                         OptionConverters.toJava(started.replicaManager().onlinePartition(partition)));
+    }
+
+    /** The offsets below the saved end at which this broker's followers of the partition stand. */
+    Set<Long> followersBehind(UnifiedLog log) {
+        return hosted(log.topicPartition()).filter(Partition::isLeader).stream()
+                .flatMap(led -> CollectionConverters.asJava(led.remoteReplicas().toList()).stream())
+                .map(follower -> follower.stateSnapshot().logEndOffset())
+                .filter(offset -> offset >= log.logStartOffset() && offset < log.highWatermark())
+                .collect(Collectors.toSet());
     }
 
     /** Returns where the log then ends. */

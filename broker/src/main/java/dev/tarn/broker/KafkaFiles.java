@@ -86,7 +86,14 @@ final class KafkaFiles {
     }
 
     List<CopyFolder> copies() throws IOException {
-        return CopyFolder.list(dir());
+        return CopyFolder.list(dir()).stream()
+                .filter(copy -> isGuarded(copy.partition()))
+                .toList();
+    }
+
+    /** Other programs' topics are left to Kafka. They may be compacted, which would look like lost records. */
+    static boolean isGuarded(TopicPartition partition) {
+        return partition.topic().startsWith("tarn-");
     }
 
     CopyFolder copy(TopicPartition partition) {
@@ -156,7 +163,7 @@ final class KafkaFiles {
             CopyFolder copy = copy(saved.getKey());
             List<Segment> segments = copy.segments();
             long start = segments.isEmpty() ? 0 : segments.getFirst().base();
-            if (saved.getValue() > start) {
+            if (isGuarded(copy.partition()) && saved.getValue() > start) {
                 held.put(copy.partition(), new Held(copy.topicId().orElse(Uuid.ZERO_UUID), start, saved.getValue()));
             }
         }

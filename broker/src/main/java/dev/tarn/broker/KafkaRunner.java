@@ -58,7 +58,7 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     boolean isReady() {
-        return stage == Stage.READY;
+        return stage == Stage.READY && !placement().isFenced() && refusals().isEmpty();
     }
 
     Map<String, String> refusals() {

@@ -8,6 +8,7 @@ import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.proto.CopyPart;
+import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
@@ -197,17 +197,21 @@ final class Repairs {
 
     /** A copy that Kafka counts on can't end before what another knows to be saved, unless its disk is old. */
     private void findCopiesBehind() throws InterruptedException {
-        Set<NodeConfig> atHand = node.peers().ask(node.disk().stamp()).keySet();
+        Map<NodeConfig, DiskReport> atHand = node.peers().askForEnds();
         Map<String, Long> ends = node.copies().ends();
         Placement now = placement.get();
         for (Copy copy : now.copies().filter(now::isHolder).toList()) {
-            long end = ends.getOrDefault(copy.partition().toString(), 0L);
-            for (NodeConfig other : node.peers().among(copy.replicas())) {
-                if (atHand.contains(other)
-                        && read(node, other, copy, Long.MAX_VALUE)
+            String folder = copy.partition().toString();
+            long end = ends.getOrDefault(folder, 0L);
+            for (var other : atHand.entrySet()) {
+                if (other.getValue().getEndsOrDefault(folder, 0) > end
+                        && read(node, other.getKey(), copy, Long.MAX_VALUE)
                                 .filter(part -> part.getSavedEnd() > end)
                                 .isPresent()) {
-                    node.copies().note(copy.partition(), new Condition.Behind(other.name()));
+                    node.copies()
+                            .note(
+                                    copy.partition(),
+                                    new Condition.Behind(other.getKey().name()));
                 }
             }
         }

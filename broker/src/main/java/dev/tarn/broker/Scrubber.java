@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
@@ -39,6 +40,11 @@ final class Scrubber implements AutoCloseable {
     private final Pace scrubPace = new Pace(SCRUB_BYTES_PER_SECOND);
     private final Pace erasePace = new Pace(ERASE_BYTES_PER_SECOND);
     private final Map<TopicPartition, Long> erasedTo = new HashMap<>();
+    // Only the scrubbing thread touches these.
+    private final Stopwatch sinceFollowersSeen = Stopwatch.createStarted();
+    private Map<Standing, Integer> followers = Map.of();
+
+    private record Standing(UnifiedLog log, long offset) {}
 
     Scrubber(NodeParts node, EmbeddedKafka kafka) {
         this.node = node;
@@ -70,22 +76,52 @@ final class Scrubber implements AutoCloseable {
         List<LogSegment> segments = log.logSegments();
         boolean sound = true;
         for (int i = 0; i < segments.size(); i++) {
-            LogSegment segment = segments.get(i);
-            boolean finished = i + 1 < segments.size();
-            long end = finished ? Math.min(savedEnd, segments.get(i + 1).baseOffset()) : savedEnd;
-            try {
-                sound &= scrub(log, segment, end, finished);
-            } catch (IOException | RuntimeException failure) {
-                if (threads.isShutdown()) {
-                    throw new InterruptedException();
-                }
-                if (isLive(log, segment)) {
-                    node.health().damaged(log.topicPartition(), "a restart must replace it: " + failure);
-                    sound = false;
-                }
+            sound &= scrub(log, segments, i, savedEnd);
+            if (sinceFollowersSeen.elapsed().compareTo(REST) > 0) {
+                sinceFollowersSeen.reset().start();
+                scrubWhereFollowersAreStuck();
             }
         }
         return sound;
+    }
+
+    /** A follower can't get past damage in its leader's copy, and a whole round may take hours. */
+    private void scrubWhereFollowersAreStuck() throws InterruptedException {
+        Map<Standing, Integer> now = new HashMap<>();
+        for (UnifiedLog log : kafka.logs().orElse(List.of())) {
+            for (long offset : kafka.followersBehind(log)) {
+                Standing standing = new Standing(log, offset);
+                int seenBefore = followers.getOrDefault(standing, 0);
+                now.put(standing, seenBefore + 1);
+                // Only once, since it may simply be down.
+                if (seenBefore == 1) {
+                    List<LogSegment> rest = log.logSegments(offset, Long.MAX_VALUE);
+                    if (!rest.isEmpty() && scrub(log, rest, 0, log.highWatermark())) {
+                        node.health().repaired(log.topicPartition());
+                    }
+                }
+            }
+        }
+        followers = now;
+    }
+
+    private boolean scrub(UnifiedLog log, List<LogSegment> segments, int index, long savedEnd)
+            throws InterruptedException {
+        LogSegment segment = segments.get(index);
+        boolean finished = index + 1 < segments.size();
+        long end = finished ? Math.min(savedEnd, segments.get(index + 1).baseOffset()) : savedEnd;
+        try {
+            return scrub(log, segment, end, finished);
+        } catch (IOException | RuntimeException failure) {
+            if (threads.isShutdown()) {
+                throw new InterruptedException();
+            }
+            boolean live = isLive(log, segment);
+            if (live) {
+                node.health().damaged(log.topicPartition(), "a restart must replace it: " + failure);
+            }
+            return !live;
+        }
     }
 
     private boolean scrub(UnifiedLog log, LogSegment segment, long end, boolean finished)

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.broker.copy.Segment;
-import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
@@ -17,12 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -82,7 +76,8 @@ class DamageIT {
     void nodesWithoutAVoteReturnWithOldMetadataOrNone() throws Exception {
         Sample older = new Sample(cluster, 3, 4, 5);
         long size = Files.size(metadataLog(3));
-        writeMoreMetadataThanOneFetchTakes(older);
+        // More than one fetch takes.
+        cluster.writeMetadata(older.topic, 2_500_000);
         Sample newer = new Sample(cluster, 3, 4, 5);
         byte[] saved = newer.bytes(3);
         cluster.kill(ALL);
@@ -106,23 +101,6 @@ class DamageIT {
 
     private static Path metadataLog(int node) throws IOException {
         return Segment.list(cluster.files(node).metadata().dir()).getLast().file();
-    }
-
-    private static void writeMoreMetadataThanOneFetchTakes(Sample sample) throws Exception {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, sample.partition.topic());
-        try (Admin admin = new KafkaClients(cluster.config).admin()) {
-            for (int i = 0; i < 100; i++) {
-                String harmless = String.join(
-                        ",",
-                        Stream.iterate(i, n -> n + 1)
-                                .limit(4000)
-                                .map(n -> n + ":1")
-                                .toList());
-                AlterConfigOp set = new AlterConfigOp(
-                        new ConfigEntry("leader.replication.throttled.replicas", harmless), AlterConfigOp.OpType.SET);
-                admin.incrementalAlterConfigs(Map.of(topic, List.of(set))).all().get();
-            }
-        }
     }
 
     /** West is down, so Kafka counts on both other copies, and would elect either. */
@@ -223,6 +201,19 @@ class DamageIT {
         for (int node : new int[] {3, 4, 5}) {
             eventually("it is named", () -> cluster.health(node).containsRepaired(sample.partition.toString()));
         }
+    }
+
+    @Test
+    void aFollowerIsRebuiltFromALeaderWhoseCopyIsDamaged() throws Exception {
+        Sample sample = new Sample(cluster, 3, 4, 5);
+        byte[] saved = sample.bytes(3);
+        cluster.kill(5);
+        Utils.delete(sample.copy(5).dir().toFile());
+        cluster.start(5);
+        Sample.flip(sample.segment(3, 1), 500, 0);
+        cluster.awaitReady(5);
+        sample.awaitCopiesEqual(saved);
+        eventually("it is named", () -> cluster.health(3).containsRepaired(sample.partition.toString()));
     }
 
     @Test

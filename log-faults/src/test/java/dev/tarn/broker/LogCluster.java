@@ -30,9 +30,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
 
 /** Log nodes as real processes on loopback, and what can be done to them. Node i is in region i modulo 3. */
@@ -243,6 +248,24 @@ final class LogCluster implements AutoCloseable {
                 copies + " copies are in sync",
                 () -> describe(topic).stream()
                         .allMatch(partition -> partition.isr().size() == copies));
+    }
+
+    /** At least so many bytes, by changing a setting that has no effect. */
+    void writeMetadata(Topic topic, int bytes) throws ExecutionException, InterruptedException {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, new KafkaLayout(config).name(topic));
+        try (Admin admin = new KafkaClients(config).admin()) {
+            for (int written = 0; written < bytes; ) {
+                String value = IntStream.range(written, written + 2500)
+                        .mapToObj(n -> n + ":1")
+                        .collect(Collectors.joining(","));
+                AlterConfigOp set = new AlterConfigOp(
+                        new ConfigEntry("leader.replication.throttled.replicas", value), AlterConfigOp.OpType.SET);
+                admin.incrementalAlterConfigs(Map.of(resource, List.of(set)))
+                        .all()
+                        .get();
+                written += value.length();
+            }
+        }
     }
 
     void restoreLeaders() throws ExecutionException, InterruptedException {

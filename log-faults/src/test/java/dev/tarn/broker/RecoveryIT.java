@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.broker.copy.Segment;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -67,6 +68,29 @@ class RecoveryIT extends ThreeNodes {
                 }
             }
         }
+    }
+
+    @LongTest
+    void kafkasSnapshotsOfItsMetadataAreNoDamageUnlessTheyAreDamaged() throws Exception {
+        cluster.writeMetadata(Writer.TOPIC, 22 << 20);
+        for (int node = 0; node < 3; node++) {
+            Path dir = cluster.files(node).metadata().dir();
+            LogCluster.eventually(
+                    "it has a snapshot",
+                    () -> Segment.list(dir, ".checkpoint").getLast().base() > 0);
+        }
+        cluster.kill(0, 1, 2);
+        Sample.flip(
+                Segment.list(cluster.files(2).metadata().dir(), ".checkpoint")
+                        .getLast()
+                        .file(),
+                1000,
+                0);
+        cluster.start(0, 1, 2);
+        awaitWhole();
+        assertThat(cluster.output(0) + cluster.output(1)).doesNotContain("copies the log");
+        assertThat(cluster.output(2)).contains("metadata log is missing or damaged");
+        assertNothingLost(2);
     }
 
     @LongTest
