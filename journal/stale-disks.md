@@ -1,5 +1,7 @@
 # Old and empty disks under Kafka
 
+The first design of the guard. [whole-disks.md](whole-disks.md) has what later proved wrong in it.
+
 ## Problem
 
 Kafka assumes that a broker which crashed has lost data, and that one which returns has its own disk. Both are wrong

@@ -11,11 +11,32 @@ groups:
         annotations:
           summary: "The log takes no writes from {{ $labels.region }}. It needs the log nodes of two regions."
       - alert: TarnLogCopiesBehind
-        expr: tarn_log_copies_behind > 0 or tarn_log_waiting == 1
+        expr: tarn_log_copies_behind > 0
         for: 10m
         labels: {promise: saved, severity: page}
         annotations:
           summary: "{{ $labels.node }} lacks saved writes, so one more failure stops writing. Its log says why."
+      - alert: TarnLogNodeWaiting
+        expr: tarn_log_waiting == 1
+        for: 3m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} can't show that its disk has every saved write. `tarn status` says what it waits for."
+          runbook: docs/runbook.md#a-log-node-waits-or-refuses
+      - alert: TarnLogNodeRefusing
+        expr: tarn_log_copies_refusing > 0
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "{{ $labels.node }} holds saved writes that their leader has lost, and has stopped following it."
+          runbook: docs/runbook.md#a-log-node-waits-or-refuses
+      - alert: TarnLogDiskDamaged
+        expr: |
+          tarn_log_copies_damaged > 0 or increase(tarn_log_repairs_total[30m]) > 0
+          or (tarn_log_repairs_total > 0 and process_uptime_seconds < 1800)
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} found damage in its copy of the log. Check its disk."
+          runbook: docs/runbook.md#a-log-disk-is-damaged
       - alert: TarnLogLost
         expr: tarn_controller_log_lost == 1
         for: 1m
