@@ -37,7 +37,7 @@ The broker keeps its log manager in a Scala variable, so a subclass can put in i
 `RefusalIT` checks that it is still called. Trims can't be hooked that way, so the leader's start is what must be proven.
 
 **Servers as witnesses.** Two disks can't tell a rollback with its witness away from the loss of a region. Servers can, and
-the control log's offset dates a disk to about a second. A voter that goes on in doubt skips 1,000 epochs. Otherwise its
+the control log's offset dates a disk to about a second. A voter that goes on in doubt skips 1,000 to 2,000 epochs. Otherwise its
 quorum could write other records under the offsets and epochs that the witness holds. That also cured the override of a
 node that had last led the quorum.
 

@@ -136,6 +136,7 @@ final class Disk {
                 .setCopied(copied)
                 .setWitnessed(witness(caller, tick))
                 .setTick(current.getTick())
+                .setMetadataEpoch(current.getMetadataEpoch())
                 .setDirectoryId(current.getDirectoryId())
                 .putAllFounders(current.getFoundersMap());
     }

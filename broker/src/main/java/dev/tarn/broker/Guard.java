@@ -105,7 +105,7 @@ final class Guard {
                 case Verdict.Doubt(List<String> absent) -> {
                     Optional<String> objection = askServers();
                     if (objection.isEmpty()) {
-                        skipEpochs();
+                        skipEpochs(reports);
                         return keep(Trust.PRESUMED);
                     }
                     if (trustOrPause("it needs " + absent + ": " + objection.get(), POLL_SERVERS, reports)) {
@@ -154,9 +154,12 @@ final class Guard {
         return testimony.objection(node.self().region(), ends);
     }
 
-    private void skipEpochs() throws IOException {
+    private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
         if (files.votes()) {
-            files.metadata().skipEpochs(disk.stamp().getMetadataEpoch());
+            files.metadata()
+                    .skipEpochs(reports.values().stream()
+                            .mapToInt(DiskReport::getMetadataEpoch)
+                            .reduce(disk.stamp().getMetadataEpoch(), Math::max));
         }
     }
 
@@ -209,7 +212,7 @@ final class Guard {
         LOG.warn(
                 "{} starts on an unproven disk, as an operator asks. Saved writes may be lost",
                 node.self().name());
-        skipEpochs();
+        skipEpochs(reports);
         boolean inspected = disk.stamp().hasInventory();
         disk.update(stamp -> afterLoss(passWitnesses(stamp, reports)).setPhase(DiskPhase.DISK_JOINED));
         if (!inspected) {

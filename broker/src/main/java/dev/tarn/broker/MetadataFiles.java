@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
@@ -66,11 +67,12 @@ record MetadataFiles(Path dir) {
      */
     void skipEpochs(int lastKnown) throws IOException {
         int epoch = Math.max(lastKnown, ballot().map(ElectionState::epoch).orElse(0));
+        // At random, since a disk that is away may have skipped from the same epoch.
+        int skipped = ThreadLocalRandom.current().nextInt(EPOCHS_TO_SKIP, 2 * EPOCHS_TO_SKIP);
         Files.createDirectories(dir);
         new FileQuorumStateStore(ballotFile().toFile())
                 .writeElectionState(
-                        ElectionState.withUnknownLeader(epoch + EPOCHS_TO_SKIP, Set.of()),
-                        KRaftVersion.KRAFT_VERSION_1);
+                        ElectionState.withUnknownLeader(epoch + skipped, Set.of()), KRaftVersion.KRAFT_VERSION_1);
     }
 
     private Optional<ElectionState> ballot() {
