@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.client.ReadCache.Entry;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
@@ -20,7 +19,7 @@ final class CachedRead {
     private final long datasetId;
     private final List<byte[]> keys;
     private final int[] partitions;
-    private final @Nullable Entry[] hits;
+    private final @Nullable CacheEntry[] hits;
     private final List<byte[]> missed = new ArrayList<>();
     private final long version;
 
@@ -32,7 +31,7 @@ final class CachedRead {
         this.cache = cache;
         this.whole = whole;
         Dataset dataset = route.dataset;
-        datasetId = dataset.getId();
+        datasetId = CacheEntry.idOf(dataset);
         keys = whole.keys().apply(dataset);
         hashes = new long[keys.size()];
         partitions = new int[keys.size()];
@@ -50,15 +49,15 @@ final class CachedRead {
         }
         version = Math.max(versionFloor, route.newestVersion.get());
 
-        hits = new Entry[keys.size()];
+        hits = cache.entries.find(datasetId, whole.view(), keys.toArray(new byte[keys.size()][]), hashes);
         for (int i = 0; i < hits.length; i++) {
-            Entry entry = mayHit ? cache.entries.getIfPresent(key(i, keys.get(i))) : null;
-            if (entry != null
-                    && entry.version() == version
-                    && entry.reached() >= keyFloors[i]
-                    && entry.freshAsOfMs() > nowMs - cache.maxLagMs) {
-                hits[i] = entry;
-            } else {
+            CacheEntry entry = hits[i];
+            if (!mayHit
+                    || entry == null
+                    || entry.version != version
+                    || entry.reached < keyFloors[i]
+                    || entry.freshAsOfMs <= nowMs - cache.maxLagMs) {
+                hits[i] = null;
                 missed.add(keys.get(i));
             }
         }
@@ -101,26 +100,20 @@ final class CachedRead {
         long freshAsOfMs = fetched.freshAsOfMs();
         long bytes = 0;
         for (int i = 0, next = 0; i < hits.length; i++) {
-            Entry entry = hits[i];
+            CacheEntry entry = hits[i];
             if (entry == null) {
-                long position = fetched.positions()[next];
-                long reached = Math.max(position, minPositions[i]);
-                entry = new Entry(
-                        fetched.version(), fetched.values()[next++], position, reached, fetched.freshAsOfMs());
-                cache.entries.put(key(i, keys.get(i).clone()), entry);
+                entry = new CacheEntry(
+                        datasetId, whole.view(), hashes[i], keys.get(i), fetched, next++, minPositions[i]);
+                cache.entries.put(entry);
             }
             bytes += entry.valueBytes();
             Limits.check("The size in bytes of a batch-get's values", bytes, Limits.REQUEST_BYTES);
-            byte[] value = entry.value();
+            byte[] value = entry.value;
             values[i] = value == null ? null : value.clone();
             positions[i] = entry.position();
-            freshAsOfMs = Math.min(freshAsOfMs, entry.freshAsOfMs());
+            freshAsOfMs = Math.min(freshAsOfMs, entry.freshAsOfMs);
         }
         cache.count(hits.length - missed.size(), missed.size());
         return new Answers(fetched.version(), partitions, values, positions, freshAsOfMs);
-    }
-
-    private ReadCache.Key key(int index, byte[] bytes) {
-        return new ReadCache.Key(datasetId, whole.view(), hashes[index], bytes);
     }
 }

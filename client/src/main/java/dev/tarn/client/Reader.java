@@ -159,7 +159,7 @@ final class Reader {
         Answers fetched = new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs);
         CachedRead cached = request.cached();
         if (cached == null && batch.held != null) {
-            batch.held.update(read);
+            batch.held.update(fetched);
         }
         if (cached != null && !cached.agreesWith(fetched)) {
             start(cached.whole, false, false);

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.KeyHash;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +127,7 @@ class ReadCacheTest {
             stream(5, "new");
             read(keys(1), cached);
             read(keys(otherKeys), in(session));
-            cache.entries.invalidateAll();
+            outdate(keys(1).get(0));
             stream(3, "old");
             assertThat(text(read(keys(1), cached))).containsExactly("old");
 
@@ -176,7 +177,7 @@ class ReadCacheTest {
         read(keys(100), cached);
         assertThat(cache.hits()).isBetween(1L, 10L);
 
-        byte[] held = cache.entries.asMap().keySet().iterator().next().bytes();
+        byte[] held = keys(100).stream().filter(key -> entryOf(key) != null).findFirst().orElseThrow();
         cluster.assertFails(
                 dataset.getAllAsync(Collections.nCopies(Limits.KEYS_PER_REQUEST, held), cached), ErrorCode.TOO_LARGE);
     }
@@ -219,5 +220,15 @@ class ReadCacheTest {
 
     private static byte[] bytes(String text) {
         return text.getBytes(UTF_8);
+    }
+
+    private CacheEntry entryOf(byte[] key) {
+        return cache.entries.find(1, null, new byte[][] {key}, new long[] {KeyHash.of(key)})[0];
+    }
+
+    /** As good as evicting it. */
+    private void outdate(byte[] key) {
+        Answers ofNoVersion = new Answers(-1, new int[1], new byte[1][], new long[1], 0);
+        cache.entries.put(new CacheEntry(1, null, KeyHash.of(key), key, ofNoVersion, 0, 0));
     }
 }

@@ -1,5 +1,8 @@
 package dev.tarn.store;
 
+import dev.tarn.store.StreamEntry.Kind;
+import java.util.stream.Stream;
+import java.util.EnumSet;
 import static dev.tarn.store.StreamIndex.NONE;
 
 import com.google.common.collect.ImmutableList;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * object's lock; {@link #index}, {@link #offsetOf}, {@link #segment} and {@link #segments} need none.
  */
 final class StreamTable {
+    private static final int PARTIAL_KINDS = StreamLayout.mask(EnumSet.of(Kind.SET, Kind.UPDATE));
+
     final IndexHasher hasher;
     final Overwrites overwrites = new Overwrites();
 
@@ -141,13 +146,16 @@ final class StreamTable {
     void add(FeedChunk chunk, Segment segment, long position) {
         byte[] bytes = chunk.bytes();
         segment.summary = segment.summary.then(chunk);
+        // The index doesn't show a partial update between two puts, so the earlier put may not be what the key read as.
+        boolean plain = Stream.concat(segments.stream(), Stream.of(segment))
+                .allMatch(any -> (any.summary.kinds() & PARTIAL_KINDS) == 0);
         chunk.visit((start, size) -> {
             Identity identity = StreamLayout.kind(bytes, start).identity;
             if (identity != Identity.NONE) {
                 long offset = StreamLayout.offset(bytes, start);
                 long hash = hasher.ofEntry(bytes, start);
                 int check = IndexHasher.check(bytes, start);
-                if (identity == Identity.KEY) {
+                if (plain && identity == Identity.KEY) {
                     overwrites.note(indexed(index.find(hash, check), offset));
                 }
                 put(hash, check, size, offset, segment, position + start);
