@@ -1,8 +1,8 @@
 package dev.tarn.client;
 
-import dev.tarn.proto.Dataset;
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.HeldValue;
 import dev.tarn.protocol.get.View;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.KeyHash;
 import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.get.View;
 import java.time.Duration;
@@ -177,7 +177,10 @@ class ReadCacheTest {
         read(keys(100), cached);
         assertThat(cache.hits()).isBetween(1L, 10L);
 
-        byte[] held = keys(100).stream().filter(key -> entryOf(key) != null).findFirst().orElseThrow();
+        byte[] held = keys(100).stream()
+                .filter(key -> entryOf(key) != null)
+                .findFirst()
+                .orElseThrow();
         cluster.assertFails(
                 dataset.getAllAsync(Collections.nCopies(Limits.KEYS_PER_REQUEST, held), cached), ErrorCode.TOO_LARGE);
     }

@@ -1,15 +1,15 @@
 package dev.tarn.store;
 
-import dev.tarn.store.StreamEntry.Kind;
-import java.util.stream.Stream;
-import java.util.EnumSet;
 import static dev.tarn.store.StreamIndex.NONE;
 
 import com.google.common.collect.ImmutableList;
 import dev.tarn.store.Overwrites.Earlier;
 import dev.tarn.store.StreamEntry.Identity;
+import dev.tarn.store.StreamEntry.Kind;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

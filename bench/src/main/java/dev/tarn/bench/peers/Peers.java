@@ -111,8 +111,10 @@ public final class Peers {
                 .toList();
     }
 
-    private Entry tarn(Path dir) {
-        Contender tarn = new TarnContender(shape, shape.workload(seed), cores, clients(), dir);
+    private Entry tarn(Path dir) throws IOException {
+        Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-peers-");
+        stores.register(() -> MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE));
+        Contender tarn = new TarnContender(shape, shape.workload(seed), cores, clients(), dir, inMemory);
         stores.register(tarn::close);
         return enter(shape, tarn);
     }

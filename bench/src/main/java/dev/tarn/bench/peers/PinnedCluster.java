@@ -1,5 +1,7 @@
 package dev.tarn.bench.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
@@ -10,6 +12,8 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +38,15 @@ final class PinnedCluster implements AutoCloseable {
             measured.get(i)
                     .setOptions(
                             NodeOptions.DEFAULT.pinnedTo("" + cores.servers().get(i)));
+        }
+    }
+
+    /** Call before the start. The other nodes stand for other machines, and so keep off the measured servers' disk. */
+    void keepOthersIn(Path elsewhere) throws IOException {
+        for (LocalNode node : cluster.nodes(node -> !isMeasured(node))) {
+            Path dir = cluster.file().resolveSibling(node.config().dir());
+            Files.createDirectories(requireNonNull(dir.getParent()));
+            Files.createSymbolicLink(dir, Files.createDirectory(elsewhere.resolve(node.name())));
         }
     }
 

@@ -92,7 +92,7 @@ final class RateSearch {
     }
 
     private boolean isNarrow() {
-        return highestHeld * PRECISION >= lowestFailed;
+        return highestHeld * (length == Length.WHOLE ? PRECISION : WHOLE_STEP) >= lowestFailed;
     }
 
     private void chooseRate() {

@@ -6,6 +6,7 @@ import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -23,7 +24,8 @@ final class TarnContender implements Contender {
     private final Corpus corpus;
     private long pushes = 1;
 
-    TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir) {
+    TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir, Path inMemory)
+            throws IOException {
         if (shape.has(Shape.Trait.CLIENT_DEFAULTS)) {
             System.clearProperty(CACHE_BYTES);
         } else {
@@ -31,6 +33,7 @@ final class TarnContender implements Contender {
         }
         corpus = new Corpus(workload);
         cluster = new PinnedCluster(dir, cores);
+        cluster.keepOthersIn(inMemory);
         tarn = cluster.startWithClients(clients);
         if (shape.has(Shape.Trait.SCORES)) {
             target = new ScoreTarget(tarn, workload);
