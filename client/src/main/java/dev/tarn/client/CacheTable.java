@@ -143,6 +143,6 @@ final class CacheTable {
     }
 
     private static int tagOf(long scope, long hash) {
-        return (int) ((hash ^ scope) * 0x9E3779B97F4A7C15L >>> Integer.SIZE) | 1;
+        return (int) (((hash ^ scope) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | 1;
     }
 }
