@@ -20,3 +20,10 @@ A pipeline's runs are sized in bytes from the connection's last answer, so slow 
 
 In `GatewayProcessIT`, a gateway with a 512 MiB heap has 300 such readers, half with single keys of 100 KB and half with
 batches of 2 MB. Another client's 80 batches of 2 MB, 50 writes and 50 HTTP reads all succeed.
+
+**A wrong guess** was that dropping values as they arrive bounds the heap. 300 readers of one 1 MB value still ran that gateway
+out of memory. Their reads had shared one answer in the client, which kept each reader's copy until all had theirs. With each
+let go in turn, another client lost none of its reads beside 300 slow readers of a 1 MB or an 8 MB value.
+
+**Not solved.** A connection's first read is sent before its size is known. When 300 new connections each asked for 10 MB at
+once from a region of one server, the client's admission refused 3 of another caller's 68 reads of that dataset.

@@ -9,6 +9,7 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterFile;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +129,9 @@ class CredentialsIT {
         }
         try (TarnClient fromSnapshot = connect("outsider")) {
             await().atMost(PATIENCE).until(() -> sawBothAborts(fromSnapshot));
+            Dataset salaries = TarnClient.await(fromSnapshot.admin().describe("salaries"));
+            assertThatThrownBy(() -> fromSnapshot.admin().scan(salaries, 0).run("east", 0, null))
+                    .hasMessageContaining("lacks the read right");
             assertThat(new String(fromSnapshot.admin().state().toByteArray(), UTF_8))
                     .doesNotContain("secret-name", "payroll");
         }
@@ -143,6 +148,20 @@ class CredentialsIT {
             seen.add(fetch(URI.create("https://" + node.host() + ":" + node.metricsPort() + "/metrics"), ""));
         }
         assertThat(String.join("\n", seen)).contains("tarn_ready").doesNotContain("secret-name", "payroll");
+    }
+
+    @Test
+    void definingDeletingCuttingAndReadingSeveralEachNeedTheirRight() throws IOException {
+        String bytes = "{\"bytes\": true, \"partitions\": 1}";
+        String confirm = "{\"confirm\": true}";
+        String gets = "{\"gets\": [{\"dataset\": \"public\", \"keys\": []}, {\"dataset\": \"%s\", \"keys\": []}]}";
+        assertThat(call("outsider", "PUT", "datasets/public", bytes)).contains("lacks the admin right");
+        assertThat(call("admin", "PUT", "datasets/public", bytes)).isEqualTo("{\"dataset\":\"public\"}");
+        assertThat(call("outsider", "POST", "datasets/public/cut", "")).contains("lacks the write right");
+        assertThat(call("outsider", "POST", "get", gets.formatted("salaries"))).contains("lacks the read right");
+        assertThat(call("outsider", "POST", "get", gets.formatted("public"))).startsWith("{\"results\"");
+        assertThat(call("outsider", "DELETE", "datasets/public", confirm)).contains("lacks the admin right");
+        assertThat(call("admin", "DELETE", "datasets/public", confirm)).isEqualTo("{\"deleted\":\"public\"}");
     }
 
     @Test
@@ -182,14 +201,23 @@ class CredentialsIT {
         return cluster.gateway("east").resolve("/v1/status");
     }
 
+    private static String call(String user, String method, String path, String body) throws IOException {
+        URI uri = cluster.gateway("east").resolve("/v1/" + path);
+        return send(HttpRequest.newBuilder(uri).method(method, BodyPublishers.ofString(body)), password(user));
+    }
+
     private static String fetch(URI uri, String password) {
+        return send(HttpRequest.newBuilder(uri), password);
+    }
+
+    private static String send(HttpRequest.Builder request, String password) {
         try (HttpClient http = HttpClient.newBuilder()
                 .sslContext(keyring("outsider").keys().context())
                 .build()) {
-            HttpRequest request = HttpRequest.newBuilder(uri)
-                    .header("Authorization", "Bearer " + password)
-                    .build();
-            return http.sendAsync(request, BodyHandlers.ofString()).join().body();
+            request.header("Authorization", "Bearer " + password);
+            return http.sendAsync(request.build(), BodyHandlers.ofString())
+                    .join()
+                    .body();
         }
     }
 }

@@ -4,8 +4,10 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +99,9 @@ final class RunningGet implements Admission.Applicant {
     }
 
     private void finish(Route route, VersionRead read, boolean mayBeOutdated) {
-        for (RunningGet follower : takeFollowers()) {
+        // Each is let go once it has its copy, or a large value would be on the heap once for every follower.
+        Queue<RunningGet> followers = new ArrayDeque<>(takeFollowers());
+        for (RunningGet follower = followers.poll(); follower != null; follower = followers.poll()) {
             reader.finish(follower.request, route, follower.batch, read.copy(), mayBeOutdated);
         }
         reader.finish(request, route, batch, read, mayBeOutdated);

@@ -14,6 +14,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -84,6 +85,31 @@ class GatewayProcessIT {
                                 .ok()
                                 .get("values"))
                         .hasSize(2);
+            }
+        }
+        assertThat(gateway.isAlive()).isTrue();
+    }
+
+    @Test
+    void threeHundredSlowReadersOfOneLargeValueDontFillTheHeap() throws IOException {
+        try (Jedis prompt = new Jedis(node.host(), node.redisPort(), (int) PATIENCE.toMillis())) {
+            String value = "v".repeat(100_000);
+            prompt.set("slow:large", "v".repeat(2_000_000));
+            prompt.set("slow:small", value);
+            await().atMost(PATIENCE)
+                    .until(() -> !tarn.post("central", "slow/get", "{'keys':['small']}")
+                            .ok()
+                            .at("/values/0")
+                            .isNull());
+            List<Socket> slow = new ArrayList<>();
+            for (int i = 0; i < 300; i++) {
+                slow.add(connect(node.redisPort()));
+            }
+            for (Socket socket : slow) {
+                send(socket, "GET slow:large\r\n".repeat(20));
+            }
+            for (int i = 0; i < 200; i++) {
+                assertThat(prompt.get("slow:small")).isEqualTo(value);
             }
         }
         assertThat(gateway.isAlive()).isTrue();
