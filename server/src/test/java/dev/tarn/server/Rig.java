@@ -145,6 +145,14 @@ final class Rig implements AutoCloseable {
         publish();
     }
 
+    /** As the east's controller does while one of its replicas has halted over lost records. */
+    void reportLoss(boolean lost) {
+        Region.Builder east = state.getRegionsOrThrow("east").toBuilder().setTerm(1);
+        east.getProgressBuilder().clearLostDatasets().addAllLostDatasets(lost ? List.of(DATASET) : List.of());
+        state.putRegions("east", east.build());
+        publish();
+    }
+
     void deleteDataset() {
         state.addRetiredIds(DATASET);
         forgetDataset();

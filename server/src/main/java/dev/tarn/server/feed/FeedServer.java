@@ -41,6 +41,11 @@ public final class FeedServer {
     }
 
     public CompletableFuture<Reply> answer(FetchStream fetch, long arrivedMs) {
+        HostedReplica asked = find(fetch.getDatasetId(), fetch.getPartition());
+        if (fetch.getProbe() && asked.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost()) {
+            return CompletableFuture.completedFuture(
+                    reply(StreamFeed.newBuilder().setIncomplete(true).setLost(LossWitnesses.testimony(asked, halt))));
+        }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
         long from = checkOffset(fetch.getFrom());
         if (fetch.getProbe()) {

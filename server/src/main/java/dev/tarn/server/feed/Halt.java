@@ -8,14 +8,23 @@ import dev.tarn.proto.Dataset;
  * @param loss 0, unless the log no longer holds what the replica applied, so that its files may be the only copy. It
  *     then numbers that loss among the dataset's, and the halt is noted on disk until an operator has accepted so many,
  *     since a log that grows again may hide it. Any other halt is met again at each start, if it lasts
+ * @param refuses whether it answers no reads, since it may have gone past the lost records without them
  */
-record Halt(String cause, int loss) {
+record Halt(String cause, int loss, boolean refuses) {
     static Halt logLost(Dataset dataset, String how) {
-        return new Halt("The log has lost records: " + how, dataset.getLossesAccepted() + 1);
+        return new Halt("The log has lost records: " + how, dataset.getLossesAccepted() + 1, false);
+    }
+
+    static Halt witnessed(Survey.Answer witness, boolean refuses) {
+        return new Halt(
+                "The log has lost records: " + witness.address() + " has halted over them"
+                        + (refuses ? ". This replica may lack them, and answers no reads" : ""),
+                witness.feed().getLost().getLoss(),
+                refuses);
     }
 
     static Halt because(String cause) {
-        return new Halt(cause, 0);
+        return new Halt(cause, 0, false);
     }
 
     boolean logLost() {

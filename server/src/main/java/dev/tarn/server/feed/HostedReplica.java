@@ -139,7 +139,7 @@ final class HostedReplica {
         });
     }
 
-    /** Applies nothing more, and keeps its files. It goes on answering from them, with a lag that grows. */
+    /** Applies nothing more, and keeps its files. Most halts leave it answering from them, with a lag that grows. */
     void halt(Halt halt) {
         if (halted() || life.stopped()) {
             return;
@@ -162,7 +162,9 @@ final class HostedReplica {
         HostedStream stream = open;
         if (stream != null) {
             stream.feeding.stop();
-            if (halt.logLost() && !blank()) {
+            if (halt.refuses()) {
+                stream.view.stop();
+            } else if (halt.logLost() && !blank()) {
                 // There is nothing left to catch up with.
                 stream.view.markCaughtUp();
             }

@@ -45,7 +45,7 @@ public final class ServerDisk implements AutoCloseable {
     private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
     private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
     private static final String ORIGIN = "origin.";
-    private static final Pattern HALT_FILE = Pattern.compile("halted-[1-9][0-9]{0,8}");
+    private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
 
     private final Path dir;
     private final FileChannel lock;
@@ -210,7 +210,7 @@ public final class ServerDisk implements AutoCloseable {
 
     /** The file's name numbers the loss, and its text gives the cause. */
     void noteHalt(ReplicaId id, Halt halt) {
-        Path file = replicaDir(id).resolve("halted-" + halt.loss());
+        Path file = replicaDir(id).resolve((halt.refuses() ? "refusing-" : "halted-") + halt.loss());
         try {
             if (!Files.exists(file)) {
                 replace(file, (halt.cause() + "\n").getBytes(UTF_8));
@@ -227,7 +227,8 @@ public final class ServerDisk implements AutoCloseable {
                 String name = file.getFileName().toString();
                 Halt halt = new Halt(
                         new String(Files.readAllBytes(file), UTF_8).strip(),
-                        Integer.parseInt(name.substring(name.indexOf('-') + 1)));
+                        Integer.parseInt(name.substring(name.indexOf('-') + 1)),
+                        name.startsWith("refusing"));
                 if (!halt.acceptedIn(dataset)) {
                     return Optional.of(halt);
                 }

@@ -13,12 +13,15 @@ sealed interface Source {
 
     record TheLog() implements Source {}
 
-    /** The peer's address, unless it is the log. */
+    /** The log has lost records, so no source will do. */
+    record None(Halt halt) implements Source {}
+
+    /** The address, if it is a peer. */
     default Optional<String> peer() {
         return switch (this) {
             case Leader(Answer answer) -> Optional.of(answer.address());
             case Donor(Answer answer) -> Optional.of(answer.address());
-            case TheLog _ -> Optional.empty();
+            case TheLog _, None _ -> Optional.empty();
         };
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The one rule by which a replica chooses its source:
@@ -18,6 +19,8 @@ import java.util.function.Predicate;
  *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more;
  *   <li>else the log.
  * </ol>
+ *
+ * <p>It takes none if a peer has halted over records that the log has lost: see {@link LossWitnesses}.
  *
  * <p>Its bases come the same way, except that one which is late for its push takes the second step first.
  *
@@ -32,8 +35,22 @@ record SourceRule(HostedReplica replica, Survey survey) {
         this(replica, new Survey(replica.host(), replica.id()));
     }
 
-    /** Empty if the replica should stay with the leader that it has. */
+    /** Empty if the replica should stay as it is. */
     CompletableFuture<Optional<Source>> forStream() {
+        return witnesses().reported() ? unlessLost(this::best) : best();
+    }
+
+    private CompletableFuture<Optional<Source>> unlessLost(Supplier<CompletableFuture<Optional<Source>>> otherwise) {
+        return witnesses()
+                .ask()
+                .thenCompose(halt -> halt.isPresent() ? completedFuture(halt.map(Source.None::new)) : otherwise.get());
+    }
+
+    private LossWitnesses witnesses() {
+        return new LossWitnesses(replica, survey);
+    }
+
+    private CompletableFuture<Optional<Source>> best() {
         List<String> ahead = replica.peers().ahead();
         int current = leader().map(ahead::indexOf).orElse(-1);
         return survey.first(current < 0 ? ahead : ahead.subList(0, current), this::canLead)
@@ -47,7 +64,18 @@ record SourceRule(HostedReplica replica, Survey survey) {
             return completedFuture(LOG);
         }
         return survey.nearest(replica.peers(), this::worthCopying)
-                .thenApply(donor -> donor.<Source>map(Source.Donor::new).or(() -> LOG));
+                .thenCompose(donor -> donor.isPresent()
+                        ? completedFuture(donor.map(Source.Donor::new))
+                        : unlessLost(() -> completedFuture(logUnlessInDoubt())));
+    }
+
+    /** The control state doesn't say which partition has lost records, and the peers that know may be out of reach. */
+    private Optional<Source> logUnlessInDoubt() {
+        if (replica.blank() && witnesses().reported()) {
+            replica.warn("waits for a peer to copy", "the log has lost records of its dataset");
+            return Optional.empty();
+        }
+        return LOG;
     }
 
     /** A peer that holds the base whole, or one in the region that has more of it than this position. */

@@ -48,6 +48,7 @@ final class StreamPuller {
         switch (source) {
             case Source.Leader(Survey.Answer peer) -> enter(new Following(readPeer(peer, true)));
             case Source.Donor(Survey.Answer peer) -> enter(new Copying(readPeer(peer, false)));
+            case Source.None(Halt halt) -> replica.halt(halt);
             case Source.TheLog _ -> {
                 lead();
                 if (!replica.view().caughtUp() && rule.logAway()) {

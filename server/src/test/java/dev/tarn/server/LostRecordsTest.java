@@ -1,0 +1,146 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas that never had what the log has lost, and to which it therefore looks whole. */
+class LostRecordsTest {
+    private static final String KEPT = Rig.keys(2).getFirst();
+    private static final String LOST = Rig.keys(2).getLast();
+
+    private Rig rig;
+
+    @BeforeEach
+    void start(@TempDir Path dir) {
+        rig = new Rig(dir, DatasetSpec.newBuilder());
+        rig.put(KEPT, "kept");
+        rig.loop.runFor(1_000);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "c", "w"})
+    void aWipedReplicaRefusesUntilTheLossIsAccepted(String name) throws IOException {
+        loseAWrite();
+        TestServer wiped = rig.server(name);
+        wiped.stop();
+        wiped.wipe();
+        wiped.start();
+        assertKeepsRefusing(wiped);
+        assertThat(wiped.replica().getTrouble()).contains("The log has lost records");
+        assertThat(rig.server("b").text(0, LOST)).isEqualTo("lost");
+
+        rig.replicas().forEach(TestServer::stop);
+        wiped.start();
+        assertKeepsRefusing(wiped);
+
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.replicas().stream().filter(server -> !server.equals(wiped)).forEach(TestServer::start);
+        assertAllFollowTheLog();
+    }
+
+    @Test
+    void aNewReplicaRefuses() {
+        loseAWrite();
+        rig.place("east", "spare", "a", "b", "c");
+        rig.loop.runFor(100);
+        assertKeepsRefusing(rig.server("spare"));
+    }
+
+    @Test
+    void aReplicaThatWasDownForTheLostWriteRefuses() {
+        TestServer c = rig.server("c");
+        c.stop();
+        loseAWrite();
+        c.start();
+        assertKeepsRefusing(c);
+    }
+
+    @Test
+    void aWipedReplicaThatReachesNoPeerGoesByTheControlState() throws IOException {
+        loseAWrite();
+        rig.reportLoss(true);
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        a.wipe();
+        a.start();
+        assertKeepsRefusing(a);
+
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.reportLoss(false);
+        rig.awaitServing("a");
+    }
+
+    @Test
+    void aReplicaThatWasRebuiltBeforeTheLossWasKnownStopsAnswering() throws IOException {
+        long offset = rig.put(LOST, "lost");
+        rig.loop.runFor(100);
+        rig.replicas().forEach(TestServer::stop);
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        TestServer w = rig.server("w");
+        w.wipe();
+        w.start();
+        rig.awaitServing("w");
+
+        List<TestServer> holders = List.of(rig.server("a"), rig.server("b"), rig.server("c"));
+        holders.forEach(TestServer::start);
+        rig.loop.runUntil(10_000, () -> rig.server("a").replica().getLogLost());
+        rig.reportLoss(true);
+        rig.loop.runFor(2_000);
+        assertKeepsRefusing(w);
+        assertThat(holders).allMatch(server -> "lost".equals(server.text(0, LOST)));
+
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.reportLoss(false);
+        assertAllFollowTheLog();
+    }
+
+    @Test
+    void aLossInAnotherPartitionStopsNeitherReadsNorCopies() throws IOException {
+        rig.reportLoss(true);
+        TestServer a = rig.server("a");
+        a.stop();
+        a.wipe();
+        a.start();
+        assertAllFollowTheLog();
+    }
+
+    private void loseAWrite() {
+        long offset = rig.put(LOST, "lost");
+        rig.loop.runFor(3_000);
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        rig.loop.runFor(10_000);
+    }
+
+    private void assertKeepsRefusing(TestServer server) {
+        rig.loop.runFor(100);
+        for (int i = 0; i < 100; i++) {
+            assertThat(server.read(0, LOST).outcomes()[0]).isEqualTo(Outcome.NOT_SERVING);
+            rig.loop.runFor(100);
+        }
+    }
+
+    private void assertAllFollowTheLog() {
+        rig.loop.runFor(10_000);
+        for (TestServer server : rig.replicas()) {
+            assertThat(server.text(0, KEPT)).isEqualTo("kept");
+            assertThat(server.read(0, LOST).outcomes()[0]).isEqualTo(Outcome.ABSENT);
+            assertThat(server.read(0, KEPT).lagMs()).isLessThan(2_000);
+        }
+    }
+}
