@@ -39,3 +39,13 @@ and the trim mark move on with the rules that pushes already have.
 
 Streamed values are not compressed; an entry's kind byte leaves room for that. Segments are still mapped, and written through the
 page cache. Their frames chain by offset, so a reused file's stale frames would be refused.
+
+## What format 1's partial updates cost
+
+`tarn bench gateway` at commit `c2e11e6`, on 100 partly updated records of 15 KB, in microseconds. Each cost the server about
+13 µs a read.
+
+| Call | Java p50 | p99 | HTTP p50 | p99 | Redis p50 | p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| Get | 4,111 | 8,751 | 7,475 | 12,727 | 7,783 | 12,455 |
+| Get one field | 1,596 | 5,599 | 1,712 | 4,903 | 1,990 | 5,767 |

@@ -48,3 +48,13 @@ Leaving servers within 15% of the mean alone brought that to 8.
 With equal messages per key, a server among 200 does 78% of what one among 40 does at a p99 of 15 ms, and half at 50 ms. A
 likely cause is that a client's requests spread over five times the connections, so fewer share a packet once queues
 form. Letting each client prefer a few of a slice's servers would test that. It was not tried.
+
+## The ring's peaks
+
+The build of [the manual's table](../docs/scale.md#peak-reads), on the placement without slices. A plus marks the last step tried.
+
+| Servers | Messages per key | Keys/s a server at p99 under 5 ms | Under 15 ms | Under 50 ms |
+|---|---|---|---|---|
+| 12 | 0.053 | 63,000 | 80,000 | 80,000 |
+| 40 | 0.182 | None | 25,000 | 63,000+ |
+| 200 | 0.564 | None | 4,000 | 8,000 |

@@ -49,8 +49,27 @@ checking.
 
 Commit `3dde0a3` has `trials/run EngineTrial`, which puts RocksDB 11.8.1 and our store behind the same network code. RocksDB
 is set up as in Venice: one database for a version, with the stream written into it, and no write-ahead log. It also had no
-compression, Bloom filters, direct buffers, and all data mapped or in the block cache. The figures are in
-[docs/performance-features.md](../docs/performance-features.md#our-store-against-rocksdb).
+compression, Bloom filters, direct buffers, and all data mapped or in the block cache. Our stream index was then on the heap.
+
+Thousand keys for each CPU-second of the reading thread, with Zipf 0.99 and all data in memory, at a load average of 40 to 240.
+"Served" goes through Tarn's network code, in bursts of 16 requests. "Under updates" is the same after as many updates as there
+are keys, while 50 MB/s more arrive on another thread. RocksDB's block-based `multiGet` was no better overall than its single
+gets, which are shown. An update's CPU time includes compaction.
+
+| Shape | Store | Alone | Served | Under updates | µs an update | Bytes written for each byte updated |
+|---|---|--:|--:|--:|--:|--:|
+| 100 × 256 B | Tarn | 3,629 | 1,397 | 1,472 | 2.4 | 1.44 |
+| | PlainTable | 451 | 354 | 165 | 4.5 | 0.75 |
+| | Block-based | 111 | 166 | 94 | 4.5 | 0.73 |
+| 100 × 1 KB | Tarn | 2,628 | 1,162 | 925 | 2.5 | 1.29 |
+| | PlainTable | 414 | 311 | 138 | 5.6 | 1.06 |
+| | Block-based | 175 | 154 | 115 | 7.5 | 1.07 |
+| 1 × 1 KB | Tarn | 1,565 | 362 | 323 | 2.5 | 1.29 |
+| | PlainTable | 459 | 232 | 129 | 5.2 | 1.06 |
+| | Block-based | 235 | 111 | 78 | 5.5 | 1.07 |
+| 10 × 15 KB | Tarn | 705 | 151 | 143 | 19 | 1.24 |
+| | PlainTable | 341 | 146 | 129 | 48 | 1.93 |
+| | Block-based | 261 | 93 | 86 | 46 | 1.56 |
 
 We kept our store. On the 100-key shapes it is 6 to 8 times as fast as PlainTable, but only 3.7 to 3.9 times once the network's
 cost is added to both, short of the 5 times that we aimed for. Under updates that becomes 7 to 9 times, since a RocksDB
@@ -60,3 +79,8 @@ memtable absorbs overwrites of popular keys.
 
 A first version of the trial kept 16 requests in flight and sent one for each answer. The client was then the limit, the server
 slept between requests, and waking it hid much of the difference.
+
+## The index on the heap
+
+In the manual's run of `StoreBenchmark`, release 0.1.0 found 2.6 (2.5–3.0) million values of 256 B a second in a stream store, and
+1.6 (1.4–1.7) million of 1 KB. [Deltas](deltas.md) came with the index that replaced it.

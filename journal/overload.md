@@ -89,3 +89,19 @@ It took 8 to 14 ms, and later ones 3. The guess was unloaded classes, but few we
 beforehand changed nothing, even 30 times 100 of them: the time went to interpreting the code that hashes keys and
 checks values. Real values would cost the servers and the dataset's quota, so `connect` rehearses against stand-ins.
 On the same machine the first read then took 3 to 7 ms. A few classes of the buffer pool still load with the first large reply.
+In `sick-server`, without the rehearsal, it took 21 to 25 ms.
+
+## On a slower machine
+
+`tarn chaos overload` at commit `ab273c9`, on 18 cores:
+
+| | Target | Measured |
+|---|---|---|
+| Peak | | 493,000 keys/s |
+| Goodput at three times the peak | 85% | 130% |
+| The servers' memory, before and after | Flat | 2.6 and 2.7 GB |
+| p99 from 5 s after the end, at 0.3 times the sustainable rate | 5 ms | **Missed:** 5.4 ms |
+| A quiet dataset's p99, while the loud one sends three times the peak against a quota | 5 ms | **Missed:** 12 ms |
+
+There four JVMs on one core had a p99 of 5.8 ms even without overload, so the misses are more likely the machine's than the
+code's. Goodput can pass 100% because the more reads queue, the more share a message.

@@ -70,3 +70,37 @@ at 4 to 13 MB/s, to protect the latency of other datasets' reads. The fault scen
 | Sync stream stores | Not tried. It costs every write, and does nothing for wiped disks |
 | A higher floor | Not tried. Any floor is too low for some backlog, and it would hurt reads in every rebuild |
 | **Don't pace a replica that reads the log because no peer can serve** | Chosen, for streams and bases. The partition then answered after 17 s, most of it the log starting. Copies from peers stay paced, so the others follow slowly once one serves |
+
+## Other runs for release 0.1.0
+
+The manual's mass rebuild is of commit `0fb2bc4`.
+The unlimited run is of commit `98c2b9b`, on 30 of the cores. The margin depends on the machine. On a slower one, commit
+`ab273c9` had 4.8 ms with budgets and 23 ms without. On 22 cores the rebuild took 89 s, and two windows **missed** the target,
+with 5.4 and 18 ms. With all processes sharing their cores, an earlier build had 6.8 and 13 ms in two runs.
+
+The idle rebuild, against a target of 70%:
+
+| | Rebuild | Plain copy | |
+|---|---|---|---|
+| Two runs of commit `ab273c9`, alone on another machine | 1,227 and 1,244 MB/s | 1,474 and 1,552 MB/s | 83% and 80% |
+| The same, on 8 cores under a profiler | 710 MB/s | 1,530 MB/s | **Missed:** 46% |
+
+## Long runs for release 0.1.0
+
+`level-pushes` and `level-stream` ran once each at commit `e99a678`, side by side on 10 cores that builds used too. The stream's
+index was then on the heap, and a checkpoint held whole rows. The figures are one region's peaks in each third of the run.
+
+| | 20 pushes | No push |
+|---|---|---|
+| Servers: disk, MB | 479, 489, 496 | 490, 600, 527 |
+| Servers: heap after a collection, MB | 98, 93, 92 | 97, 111, 107 |
+| Servers: threads | 284, 279, 274 | 282, 274, 272 |
+| Servers: descriptors | 905, 907, 906 | 901, 902, 904 |
+| Log node: disk, MB | 549, 614, 609 | 623, 558, 629 |
+| Log node: heap, MB | 48, 49, 49 | 50, 49, 50 |
+| Log node: threads | 117, 114, 114 | 118, 116, 115 |
+| Log node: descriptors | 294, 295, 291 | 310, 309, 306 |
+| Failed reads and writes | None | None |
+| p99 in the worst 10 s: a save, and a read | 762 and 549 ms | 406 and 13 ms |
+
+The controllers were flat. The 549 ms is one window, whose cause is not known; the next worst had 25 ms.

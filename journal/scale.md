@@ -57,3 +57,54 @@ another, so two rounds outlasted the limit. A round beforehand did not help; rea
   batch-get, and failover after silence is outside the retry budget. Which matters more was not measured. This led to
   admission in the client.
 - **Writes stalled for 11.5 s** when the region that led Kafka's quorum was lost at 3 × 40. See [log failover](log-failover.md).
+
+## The history at 3 × 200, window by window
+
+[The manual](../docs/scale.md#one-history-at-3--200) has its events and verdicts. It ran before release 0.1.0, on the ring placement.
+The columns are the p99 of each 10 s window, in ms. A write belongs to the window in which it was due.
+
+| From second | | 100 × 1 KB | 1–20 × 15 KB | Save | Save-to-readable |
+|---|---|---|---|---|---|
+| 0 | Steady | 43 | 30 | 440 | 360 |
+| 10 | | 29 | 21 | 494 | 362 |
+| 20 | | 26 | 19 | 449 | 360 |
+| 30 | Rollout | 29 | 22 | 430 | 373 |
+| 40 | | 30 | 22 | 502 | 362 |
+| 50 | | 40 | 30 | 618 | 387 |
+| 60 | | 34 | 25 | 528 | 391 |
+| 70 | | 30 | 22 | 498 | 391 |
+| 80 | | 27 | 20 | 655 | 537 |
+| 90 | | 28 | 20 | 512 | 377 |
+| 100 | | 26 | 19 | 502 | 457 |
+| 110 | | 40 | 33 | 524 | 385 |
+| 120 | | 39 | 33 | 758 | 487 |
+| 130 | | 36 | 31 | 758 | 672 |
+| 140 | Leaders pause | 26 | 22 | 442 | 365 |
+| 150 | | 21 | 16 | 578 | 455 |
+| 160 | They wake | 26 | 18 | 1,004 | 451 |
+| 170 | | 22 | 17 | 485 | 360 |
+| 180 | Drain | 35 | 28 | 446 | 375 |
+| 190 | Servers die | 51 | 37 | 438 | 233 |
+| 200 | | 39 | 29 | 438 | 246 |
+| 210 | | 45 | 34 | 436 | 221 |
+| 220 | Rebuilds | 45 | 34 | 442 | 253 |
+| 230 | | 41 | 30 | 442 | 230 |
+| 240 | | 47 | 35 | 432 | 216 |
+| 250 | | 41 | 30 | 428 | 379 |
+| 260 | | 38 | 28 | 428 | 371 |
+| 270 | | 36 | 27 | 442 | 257 |
+| 280 | | 36 | 27 | 436 | 330 |
+| 290 | | 33 | 26 | 485 | 358 |
+| 300 | West serves again | 25 | 19 | 436 | 358 |
+| 310 | | 20 | 15 | 3,490 | 913 |
+| 320 | Region and zone lost | 72 | 58 | 4,194 | 1,794 |
+| 330 | | 46 | 36 | 231 | 1,745 |
+| 340 | | 46 | 36 | 241 | 469 |
+| 350 | | 57 | 48 | 256 | 270 |
+| 360 | | 54 | 44 | 251 | 259 |
+| 370 | The zone restarts | 62 | 50 | 232 | 295 |
+| 380 | | 57 | 45 | 233 | 375 |
+| 390 | | 41 | 31 | 287 | 266 |
+| 400 | | 40 | 30 | 256 | 250 |
+
+In one window, at a swap, a reply reported its lag as unknown.
