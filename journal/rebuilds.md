@@ -61,7 +61,7 @@ only while free memory is short. The advice passes over mapped pages, which make
 
 ## The budget prolonged an outage
 
-An independent check cut the power of every node during a burst of 64 KB writes to one partition. The log was back in 12 s, but
+A test cut the power of every node during a burst of 64 KB writes to one partition. The log was back in 12 s, but
 that partition answered nowhere for 62 s. Stream stores aren't synced, so each replica had to fetch the burst again, and did so
 at 4 to 13 MB/s, to protect the latency of other datasets' reads. The fault scenarios never lose enough bytes to show this.
 
