@@ -34,7 +34,11 @@ public record Checkpoint(Base rows, long mark) {
     }
 
     public static boolean isPartKey(long mark, byte[] key) {
-        return key.length == PART_KEY_BYTES && LittleEndian.getLong(key, 0) == mark;
+        return isPartKey(mark, key, 0, key.length);
+    }
+
+    static boolean isPartKey(long mark, byte[] bytes, int start, int length) {
+        return length == PART_KEY_BYTES && LittleEndian.getLong(bytes, start) == mark;
     }
 
     /** A stored value as a delta, or else as a put that may be compressed. Neither has an offset of its own. */

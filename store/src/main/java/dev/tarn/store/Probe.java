@@ -177,8 +177,14 @@ final class Probe {
         } else if (heldPosition == 0 && source().checkpoint == null) {
             end(Stop.UNCHANGED);
         } else {
-            enter(source().first, wary);
+            enter(mayNamePart() ? source().second : source().first, wary);
         }
+    }
+
+    /** What a checkpoint holds under such a key is part of another key's row. */
+    private boolean mayNamePart() {
+        Checkpoint checkpoint = source().checkpoint;
+        return checkpoint != null && Checkpoint.isPartKey(checkpoint.mark(), keyBytes(), keyStart, keyLength);
     }
 
     /** Whether a walk that met a closed index or mapping may get through if it starts again. */

@@ -112,7 +112,7 @@ public final class RowReader {
                         ? lookup.last(deltas, key, 0)
                         : lookup.last(layers.stream(), key, layers.cut());
         Checkpoint checkpoint = layers.beneath().checkpoint();
-        if (entry != null || checkpoint == null) {
+        if (entry != null || checkpoint == null || Checkpoint.isPartKey(checkpoint.mark(), key)) {
             return entry;
         }
         byte[] stored = lookup.inBase(layers.stream(), checkpoint.rows(), key);
