@@ -8,7 +8,7 @@ enum Lane {
      * Gives up on a silent broker early, and outlasts one failover. The broker gathers a batch's worth of records, or
      * until a fetch's wait is up, since a fetch and its trip down the feed cost a server far more than a record does.
      */
-    LIVE(2_000, 15_000, 4 << 20, 1 << 20, 1_000),
+    LIVE(2_000, Log.STREAM_PATIENCE_MS, 4 << 20, 1 << 20, 1_000),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. Its readers wait for a budget. */
     BULK(15_000, 180_000, 4 << 20, 1 << 20, 5_000);
 

@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Appends to and reads the replicated log. No method blocks; any thread may call, and futures complete on any. */
 public interface Log extends AutoCloseable {
+    /** How long an append to a stream is tried. Later appends may be saved once it has been given up. */
+    int STREAM_PATIENCE_MS = 15_000;
+
     /**
      * Completes with the record's offset once two regions have it on disk. One caller's appends to a partition are
      * saved in the order of its calls. Fails with OUTCOME_UNKNOWN when the record may yet be saved; any other code

@@ -9,6 +9,7 @@ import dev.tarn.client.WriteResult;
 import dev.tarn.input.write.Change;
 import dev.tarn.input.write.OptionNeeded;
 import dev.tarn.input.write.RowWrites;
+import dev.tarn.log.Log;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -25,6 +26,12 @@ import org.slf4j.LoggerFactory;
 /** What a {@link TopicFeed} does to a real dataset. */
 final class DatasetSink implements TopicFeed.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+
+    /**
+     * Closes before the log can give up on one write of a request and take the next. If that one counted, the first
+     * would land after it when the request is sent again.
+     */
+    private static final long REQUEST_WINDOW_MS = Log.STREAM_PATIENCE_MS - 2_000;
 
     private final TarnClient client;
     private final Ingest.Options options;
@@ -86,8 +93,9 @@ final class DatasetSink implements TopicFeed.Sink {
 
     @Override
     public void write(List<Change> changes, long fromMs, long untilMs) {
+        long closesMs = Math.clamp(nowMs() + REQUEST_WINDOW_MS, fromMs + 1, untilMs);
         List<Write> writes = changes.stream()
-                .map(change -> change.toWrite().within(fromMs, untilMs))
+                .map(change -> change.toWrite().within(fromMs, closesMs))
                 .toList();
         WriteResult result = await(client.raw(name()).writeAsync(schemas.guard(writes), null));
         TarnException failure = result.failure();
