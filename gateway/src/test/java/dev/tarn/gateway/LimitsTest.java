@@ -59,6 +59,8 @@ class LimitsTest {
                 assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$700000 " + value);
                 assertThat(gateway.gauge("buffered.bytes")).isLessThan(2 * TestGateway.BUFFER_BYTES);
             } while (gateway.gauge("connections") > 1);
+            deaf.close();
+            await().until(() -> gateway.gauge("buffered.bytes") == 0);
         }
     }
 

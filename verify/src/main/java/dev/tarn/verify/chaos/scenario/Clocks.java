@@ -37,6 +37,7 @@ final class Clocks {
         // The second push begins earlier than the first, by their controllers' clocks.
         run.push(REGIONS.getLast());
         Leaders.pause(run);
+        run.push(REGIONS.getFirst());
         pushAsOf(run, REGIONS.getFirst(), run.await("Taking a cut", run.cut(REGIONS.getFirst())));
         run.rollBack(REGIONS.getFirst());
         skew(run, 0);
