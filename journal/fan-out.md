@@ -58,3 +58,17 @@ The build of [the manual's table](../docs/scale.md#peak-reads), on the placement
 | 12 | 0.053 | 63,000 | 80,000 | 80,000 |
 | 40 | 0.182 | None | 25,000 | 63,000+ |
 | 200 | 0.564 | None | 4,000 | 8,000 |
+
+## The curves
+
+The p99 in ms at each rate, in the runs of the manual's table.
+
+| Thousand keys/s a server | 4 | 5 | 6.3 | 8 | 10 | 12.5 | 16 | 20 | 25 | 32 | 40 | 50 | 63 | 80 | 100 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 12 servers, 3 replicas | | | | | | | | | | 3.5 | 3.6 | 3.5 | 4.4 | 5.5 | 129 |
+| 40, 3 | | | | | 4.4 | 4.5 | 4.8 | 5.8 | 7.0 | 13 | 24 | 37 | 44 | | |
+| 40, 4 | | | | | | | 4.7 | 4.7 | 5.3 | 6.4 | 18 | 35 | 43 | 56 | |
+| 200, 3 | 13 | 15 | 23 | 35 | 55 | 66 | | | | | | | | | |
+| 200, 15 | | | | | | 6.9 | 8.3 | 11 | 12 | 40 | 55 | | | | |
+| 200, 20 | | | | | | 8.1 | 8.2 | 9.5 | 11 | 35 | 54 | 70 | | | |
+| 200, echo as for 20 | | | | | | 29 | 25 | 31 | 36 | 36 | 37 | 57 | | | |

@@ -108,3 +108,23 @@ The columns are the p99 of each 10 s window, in ms. A write belongs to the windo
 | 400 | | 40 | 30 | 256 | 250 |
 
 In one window, at a swap, a reply reported its lag as unknown.
+
+## One history with slices, at 3 × 12
+
+Two recorders sent 400 batch-gets and 400 writes a second for 170 s, with 30 to 80 ms between the regions and no other load.
+
+| Second | Event |
+|---|---|
+| 10 | A server in each region pauses for 20 s, and a push follows |
+| 40 | The dataset goes from 3 replicas to 6 |
+| 70 | All of west freezes, and a zone dies in both other regions. A push follows |
+| 120 | All start again, west's servers with empty disks |
+| 140 | The dataset goes to 4 replicas |
+
+Every promise was kept, with no excused time. None of 69,393 reads failed, and every write was saved. At the loss of the
+region the slowest save took 4.2 s, the slowest read 0.6 s, and the stalest read lacked a write 4.3 s old.
+
+## A hundred servers starting on one machine
+
+When a hundred servers start at once, they starve the rest of the machine. In `region-loss` Kafka then lost its second copy
+for about 20 s, and a fifth of the run's writes were not confirmed; no read failed.
