@@ -7,6 +7,9 @@ import dev.tarn.client.TarnClient;
 abstract class AdminCommand extends Subcommand {
     abstract void run(Admin admin) throws Exception;
 
+    /** Runs before anything is connected. */
+    void checkOptions() {}
+
     final void printDrained(String kind, String name, boolean drained) {
         print(
                 Output.object().put(kind, name).put("drained", drained),
@@ -15,6 +18,7 @@ abstract class AdminCommand extends Subcommand {
 
     @Override
     final void run() throws Exception {
+        checkOptions();
         try (TarnClient client = connect()) {
             run(client.admin());
         }

@@ -20,6 +20,13 @@ final class RollbackCommand extends AdminCommand {
     Long to;
 
     @Override
+    void checkOptions() {
+        if (regionGiven()) {
+            throw wrongUsage("--region only says where a command runs, and a rollback acts in all regions. Leave it out");
+        }
+    }
+
+    @Override
     void run(Admin admin) {
         long version = await(to == null ? admin.rollBack(name) : admin.rollBack(name, to));
         print(

@@ -63,12 +63,16 @@ abstract class RunningPushCommand extends AdminCommand {
         String canary;
 
         @Override
-        void run(Admin admin) {
+        void checkOptions() {
             if (canary == null && regionGiven()) {
                 throw wrongUsage(
                         "--region only says where a command runs, and activate serves the push in all regions. Leave it out, or give --canary "
                                 + region() + " to serve the push there alone");
             }
+        }
+
+        @Override
+        void run(Admin admin) {
             long pushId = choosePush(admin, "held", Push::getHeld);
             if (canary != null) {
                 long version = await(admin.tryPush(name, pushId, knownRegion(canary), TIMEOUT));
