@@ -64,3 +64,12 @@ It has not been measured on real servers.
 Each key was compared with all before it by reading both from the file. Each is now read once, for a second hash, and
 5,000 are sealed in under a second. Probing is still quadratic, so a push with more than about 10,000 is refused. A seeded
 hash would cure that too, but needs a new index format and a second hash in every read.
+
+## Replicas that never had the lost records
+
+At first only a replica that had applied the lost records halted. A wiped one found the shorter log whole, and read their keys
+as absent with a small lag. The control state's note of a loss names a dataset, so halting on it would have stopped the sound
+partitions too. A halted replica now tells its peers when they probe it, and the note only says when to ask. Those that are
+merely stale go on answering. The others refuse: a large lag would not do, since their offsets would satisfy a session that
+had seen a lost write. The price is that one replica which returns with more lost records stops its partition's reads until
+that loss is accepted too.

@@ -22,7 +22,8 @@ final class RollbackCommand extends AdminCommand {
     @Override
     void checkOptions() {
         if (regionGiven()) {
-            throw wrongUsage("--region only says where a command runs, and a rollback acts in all regions. Leave it out");
+            throw wrongUsage(
+                    "--region only says where a command runs, and a rollback acts in all regions. Leave it out");
         }
     }
 
