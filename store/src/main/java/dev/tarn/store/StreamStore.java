@@ -262,6 +262,11 @@ public final class StreamStore implements AutoCloseable {
                 .sum();
     }
 
+    /** About how much of the disk compaction is due to free: what it holds beyond twice its live bytes. Takes no lock. */
+    public long surplusBytes() {
+        return Math.max(0, table.segmentBytes() - 2 * table.liveBytes());
+    }
+
     /** The size of the index, which is off the heap. */
     public long memoryBytes() {
         return table.index().bytes();

@@ -41,6 +41,10 @@ final class HostedStream {
         return Stream.concat(Stream.of(store()), deltas.stores().stream()).toList();
     }
 
+    long surplusBytes() {
+        return stores().stream().mapToLong(StreamStore::surplusBytes).sum();
+    }
+
     long diskBytes() {
         return stores().stream().mapToLong(StreamStore::diskBytes).sum();
     }

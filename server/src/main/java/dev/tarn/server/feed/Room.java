@@ -39,10 +39,14 @@ public final class Room {
     private volatile boolean memoryExhausted;
     private Map<Long, String> outgrown = Map.of();
 
-    /** What a dataset's stream stores take on this server. */
-    record Use(long diskBytes, long memoryBytes) {
+    /**
+     * What a dataset's stream stores take on this server.
+     *
+     * @param surplusBytes the part of the disk that compaction is about to free. A burst of overwrites is no growth
+     */
+    record Use(long diskBytes, long surplusBytes, long memoryBytes) {
         Use plus(Use other) {
-            return new Use(diskBytes + other.diskBytes, memoryBytes + other.memoryBytes);
+            return new Use(diskBytes + other.diskBytes, surplusBytes + other.surplusBytes, memoryBytes + other.memoryBytes);
         }
     }
 
@@ -96,10 +100,11 @@ public final class Room {
     void judge(Map<Long, Use> uses) {
         long spareMemory =
                 memoryBytes - uses.values().stream().mapToLong(Use::memoryBytes).sum();
+        long spareDisk = spareBytes.get() + uses.values().stream().mapToLong(Use::surplusBytes).sum();
         Map<Long, String> verdicts = new HashMap<>();
         uses.forEach((dataset, use) -> {
             int factor = outgrown.containsKey(dataset) ? RECOVERED_FACTOR : OUTGROWN_FACTOR;
-            if (use.diskBytes() / factor > spareBytes.get()) {
+            if ((use.diskBytes() - use.surplusBytes()) / factor > spareDisk) {
                 verdicts.put(dataset, "disk");
             } else if (use.memoryBytes() / factor > spareMemory) {
                 verdicts.put(dataset, "memory");
