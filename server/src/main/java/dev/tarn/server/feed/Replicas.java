@@ -236,7 +236,9 @@ public final class Replicas {
         Map<Long, Room.Use> uses = new HashMap<>();
         hosted.forEach((id, replica) -> replica.hostedStream()
                 .ifPresent(stream -> uses.merge(
-                        id.datasetId(), new Room.Use(stream.diskBytes(), stream.surplusBytes(), stream.memoryBytes()), Room.Use::plus)));
+                        id.datasetId(),
+                        new Room.Use(stream.diskBytes(), stream.surplusBytes(), stream.memoryBytes()),
+                        Room.Use::plus)));
         host.room().judge(uses);
     }
 

@@ -46,7 +46,8 @@ public final class Room {
      */
     record Use(long diskBytes, long surplusBytes, long memoryBytes) {
         Use plus(Use other) {
-            return new Use(diskBytes + other.diskBytes, surplusBytes + other.surplusBytes, memoryBytes + other.memoryBytes);
+            return new Use(
+                    diskBytes + other.diskBytes, surplusBytes + other.surplusBytes, memoryBytes + other.memoryBytes);
         }
     }
 
@@ -100,7 +101,8 @@ public final class Room {
     void judge(Map<Long, Use> uses) {
         long spareMemory =
                 memoryBytes - uses.values().stream().mapToLong(Use::memoryBytes).sum();
-        long spareDisk = spareBytes.get() + uses.values().stream().mapToLong(Use::surplusBytes).sum();
+        long spareDisk = spareBytes.get()
+                + uses.values().stream().mapToLong(Use::surplusBytes).sum();
         Map<Long, String> verdicts = new HashMap<>();
         uses.forEach((dataset, use) -> {
             int factor = outgrown.containsKey(dataset) ? RECOVERED_FACTOR : OUTGROWN_FACTOR;

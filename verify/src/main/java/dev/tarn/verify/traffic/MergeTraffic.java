@@ -66,8 +66,6 @@ record MergeTraffic(
                 ? RecordWrite.append(sent.key(), Map.of("items", List.of(sent.id())), Tallies.KEEP_LAST)
                 : RecordWrite.add(sent.key(), Map.of("count", 1L));
         TarnClient client = anyClient.get();
-        int partitions =
-                client.admin().state().getDatasetsOrThrow(dataset).getSpec().getPartitions();
         Session own = Session.implicit();
         return client.records(dataset)
                 .writeAsync(List.of(write.withId("merge-" + sent.id())), own)
@@ -77,6 +75,12 @@ record MergeTraffic(
                                 return CompletableFuture.completedFuture(sent)
                                         .thenComposeAsync(_ -> save(sent, false), this::afterPause);
                             }
+                            // Not sooner: a client that has just joined has no state yet.
+                            int partitions = client.admin()
+                                    .state()
+                                    .getDatasetsOrThrow(dataset)
+                                    .getSpec()
+                                    .getPartitions();
                             long offset = own.position(Keys.partition(sent.key(), partitions)) - 1;
                             long lowest = firstCopy ? offset : sent.lowestOffset();
                             return CompletableFuture.completedFuture(
