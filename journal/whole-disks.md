@@ -69,3 +69,11 @@ in a copy's files found a wrong epoch at the end of a segment being taken for th
 - Lowering Kafka's connection limit was expected to close idle connections at once. Each network thread closes one when it
   wakes, so 2,448 idle connections took 147 s to get through. Waking the threads made that 6 s.
 - A voter with the shortest election timeout was expected to become the leader. In six elections it never did.
+
+## Under power loss
+
+On one loaded machine, with two log nodes a region on ext4 loop devices that were shut down unflushed: 200 random power losses,
+23 of them of a region and 17 of everything, at 20,000 offered writes a second and with pushes running. 17.1 of 25.5 million
+writes were acknowledged, and none of those was lost. `tarn verify` passed, and the status ended healthy. Saves once stalled for
+about five minutes, at a load average of 250, and resumed within 20 s when the faults paused; from then on the faults paused
+whenever saves stalled. The cause of that stall wasn't found. The run has not been made on separate machines.

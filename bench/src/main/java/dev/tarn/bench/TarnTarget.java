@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A dataset, read from one region through several Java clients. */
 public final class TarnTarget implements Target, AutoCloseable {
+    private static final String CACHE_BYTES = "tarn.client.cacheBytes";
     private static final int PUSH_TASKS = Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
     private static final long TASK_BUFFER_BYTES =
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / PUSH_TASKS);
@@ -58,6 +59,15 @@ public final class TarnTarget implements Target, AutoCloseable {
         readers = Stream.generate(() -> new ClientReader(connect.get(), null))
                 .limit(clients)
                 .toList();
+    }
+
+    /** Whether the clients that connect from now on hold values, as by default. If not, every value is sent. */
+    public static void holdValues(boolean hold) {
+        if (hold) {
+            System.clearProperty(CACHE_BYTES);
+        } else {
+            System.setProperty(CACHE_BYTES, "0");
+        }
     }
 
     public void create(int partitions) {

@@ -88,6 +88,7 @@ public final class ColdReads {
         int keys = (int) (DATA_OVER_MEMORY * limit / VALUE_BYTES.mean());
         Cores cores = Cores.divide(Cores.allowed(), 1);
         Cores.pinThisProcess(cores.load());
+        TarnTarget.holdValues(false);
         Path dir = Files.createTempDirectory("tarn-cold-");
         try (PinnedCluster cluster = new PinnedCluster(dir, cores)) {
             LocalNode server = cluster.measured().getFirst();

@@ -78,6 +78,7 @@ public final class Savings {
             throws IOException, InterruptedException {
         Cores cores = Cores.divide(Cores.allowed(), 1);
         Cores.pinThisProcess(cores.load());
+        TarnTarget.holdValues(false);
         Path dir = Files.createTempDirectory("tarn-savings-");
         try (PinnedCluster cluster = new PinnedCluster(dir, cores)) {
             Savings savings = new Savings(cluster, seed, progress);

@@ -12,9 +12,6 @@ import java.util.List;
 
 /** Tarn with three regions of log, read through the Java client. */
 final class TarnContender implements Contender {
-    /** The client's setting. Only the shapes with its defaults leave it alone. */
-    private static final String CACHE_BYTES = "tarn.client.cacheBytes";
-
     /** A prime, so that all tasks of the push wait alike. */
     private static final int ROWS_PER_PERMIT = 61;
 
@@ -26,11 +23,7 @@ final class TarnContender implements Contender {
 
     TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir, Path inMemory)
             throws IOException {
-        if (shape.has(Shape.Trait.CLIENT_DEFAULTS)) {
-            System.clearProperty(CACHE_BYTES);
-        } else {
-            System.setProperty(CACHE_BYTES, "0");
-        }
+        TarnTarget.holdValues(shape.has(Shape.Trait.CLIENT_DEFAULTS));
         corpus = new Corpus(workload);
         cluster = new PinnedCluster(dir, cores);
         cluster.keepOthersIn(inMemory);
