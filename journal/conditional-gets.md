@@ -46,8 +46,8 @@ seldom read shows everything at once.
   in time, which would show an absence that never was.
 - **That a replica could sample its position while it catches up.** It then showed where it had come from, and four rebuild
   tests failed.
-- **That a position names one value for good.** After an operator accepts a loss, offsets are used again, so the count of
-  accepted losses is part of what a client holds values by.
+- **That a position names one value for good.** After an operator accepts a loss, offsets are used again, so servers
+  confirm no streamed value of such a dataset. Having clients forget their values instead left a gap until they heard of the loss.
 - **That a probe's round trip can feed the usual latency.** It pulled the estimate down under overload, and goodput in
   `OverloadTest` fell from over 1,800 reads to 81.
 

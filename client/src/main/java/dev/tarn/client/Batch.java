@@ -44,7 +44,7 @@ final class Batch {
             partitions[i] = placement.partition(keys[i], 0, keys[i].length, hashes[i]);
         }
         boolean whole = view == null && request.heldPush() == 0;
-        held = cache != null && whole ? new HeldValues(cache, CacheEntry.idOf(dataset), keys, hashes) : null;
+        held = cache != null && whole ? new HeldValues(cache, datasetId, keys, hashes) : null;
         Session session = request.session();
         versionFloor = session == null
                 ? floorOf(dataset, request.heldPush())

@@ -2,7 +2,6 @@ package dev.tarn.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.HeldValue;
 import dev.tarn.protocol.get.View;
 import java.util.Arrays;
@@ -42,11 +41,6 @@ final class CacheEntry implements HeldValue {
         position = answers.positions()[index];
         this.reached = Math.max(position, reached);
         freshAsOfMs = answers.freshAsOfMs();
-    }
-
-    /** What entries name their dataset by. It changes when a loss is accepted, as offsets are then used again. */
-    static long idOf(Dataset dataset) {
-        return dataset.getId() + dataset.getLossesAccepted();
     }
 
     boolean isOf(long wantedDataset, @Nullable View wantedView, byte[] wantedKey) {

@@ -31,7 +31,7 @@ final class CachedRead {
         this.cache = cache;
         this.whole = whole;
         Dataset dataset = route.dataset;
-        datasetId = CacheEntry.idOf(dataset);
+        datasetId = dataset.getId();
         keys = whole.keys().apply(dataset);
         hashes = new long[keys.size()];
         partitions = new int[keys.size()];

@@ -55,13 +55,4 @@ class HeldValuesTest {
         cluster.nodes("").forEach(node -> node.values = (key, version) -> "other".getBytes(UTF_8));
         assertThat(read("other")).isZero();
     }
-
-    @Test
-    void nothingIsHeldAcrossAnAcceptedLoss() {
-        warm();
-        cluster.changeDataset("d", dataset -> dataset.setLossesAccepted(1));
-        cluster.nodes("").forEach(node -> node.values = (key, version) -> "rewritten".getBytes(UTF_8));
-        cluster.loop.runFor(1000);
-        assertThat(read("rewritten")).isZero();
-    }
 }

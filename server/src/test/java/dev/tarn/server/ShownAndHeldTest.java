@@ -122,4 +122,14 @@ class ShownAndHeldTest {
         rig.loop.runFor(8000);
         assertThat(text(0, new Held(written))).isNull();
     }
+
+    @Test
+    void noStreamedValueIsConfirmedOnceOffsetsMayHaveBeenUsedTwice() {
+        start(DatasetSpec.newBuilder());
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.put(KEY, "written");
+        long written = rig.logEnd();
+        rig.loop.runFor(5000);
+        assertThat(text(written, new Held(written))).isEqualTo("written");
+    }
 }

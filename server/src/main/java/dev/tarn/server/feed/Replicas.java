@@ -237,7 +237,8 @@ public final class Replicas {
         hosted.forEach((id, replica) -> replica.hostedStream()
                 .ifPresent(stream -> uses.merge(
                         id.datasetId(),
-                        new Room.Use(stream.diskBytes(), stream.surplusBytes(), stream.memoryBytes()),
+                        new Room.Use(
+                                stream.diskBytes(), replica.halted() ? 0 : stream.surplusBytes(), stream.memoryBytes()),
                         Room.Use::plus)));
         host.room().judge(uses);
     }

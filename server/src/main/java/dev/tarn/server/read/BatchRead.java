@@ -117,9 +117,9 @@ final class BatchRead {
         freshAsOfMs = Math.min(freshAsOfMs, held.freshAsOfMs());
         int lookup = lookups.add(
                 request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
-        // A streamed value that expires changes while its position stays.
-        long heldPosition =
-                source().expires() && request.heldPosition(key) > 0 ? LookupBatch.NOT_HELD : request.heldPosition(key);
+        long heldPosition = request.heldPosition(key) > 0 && !source().positionsNameValues()
+                ? LookupBatch.NOT_HELD
+                : request.heldPosition(key);
         lookups.setConditions(lookup, Math.max(needed, held.shownBelow()), heldPosition);
         return lookup;
     }

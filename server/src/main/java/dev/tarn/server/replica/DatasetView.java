@@ -71,6 +71,11 @@ public final class DatasetView {
         return dataset.getSpec().getTtlMs() > 0;
     }
 
+    /** Not if a streamed value can expire, nor once a loss has been accepted, as offsets are then used again. */
+    public boolean positionsNameValues() {
+        return !expires() && dataset.getLossesAccepted() == 0;
+    }
+
     public int partitions() {
         return replicas.length;
     }
