@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.CompareDisks;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,22 @@ final class EmbeddedKafka implements AutoCloseable {
         }
         shared.loader().installPublishers(List.of(metadata)).join();
         quorumStarted = true;
+    }
+
+    /**
+     * Call it once the node has its vote. Kafka would go on asking for one, so that a retired node took back the vote that
+     * controllers remove, and the loss of one more region could end the quorum. The setting can't be changed otherwise.
+     */
+    void stopJoiningTheQuorum() {
+        try {
+            Field config = KafkaRaftClient.class.getDeclaredField("quorumConfig");
+            Field autoJoin = QuorumConfig.class.getDeclaredField("autoJoin");
+            config.setAccessible(true);
+            autoJoin.setAccessible(true);
+            autoJoin.setBoolean(config.get(raft().orElseThrow()), false);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This version of Kafka joins its quorum in another way", e);
+        }
     }
 
     /** Returns once the broker has registered and serves. */

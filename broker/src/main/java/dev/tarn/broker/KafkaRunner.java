@@ -98,6 +98,7 @@ final class KafkaRunner implements AutoCloseable {
             Thread.sleep(Guard.POLL);
         }
         Utils.delete(node.dir().repairs().toFile());
+        kafka.stopJoiningTheQuorum();
         stage = Stage.READY;
         return true;
     }

@@ -15,6 +15,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.QuorumInfo;
@@ -56,6 +57,16 @@ class RegionChangeIT {
                 cluster.tarn.tarn("cluster", "apply", "--confirm");
                 awaitMembers(cluster, rows, "east", "central", "north");
                 soon().until(() -> cluster.metric("tarn_controller_topics_moving") == 0);
+
+                // The retired node still runs, and must not take its vote back.
+                soon().during(Duration.ofSeconds(6))
+                        .until(() -> cluster.kafka
+                                        .describeMetadataQuorum()
+                                        .quorumInfo()
+                                        .get()
+                                        .voters()
+                                        .size()
+                                == 3);
 
                 // The new region now stands in for a lost one.
                 grown.kill(grown.nodes(
