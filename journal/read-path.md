@@ -112,3 +112,101 @@ every command 0.1 s and every client some of a quota, and still misses 5 ms, so 
   Twice Valkey's servers at their own limit would take some 20 cores of clients.
 - **The tail.** A young collection stops the one core for 2 to 3 ms every few seconds, and a thread that gets the core may keep it
   for a 4 ms tick. Valkey has neither, so it holds 5 ms closer to its saturation.
+
+## The comparison in turns
+
+The first comparison ran one store after the other, and gave ratios from 0.03 to 1.76 for one shape on a busy host. It also let
+Valkey pipeline freely, under which Valkey collapses. Now both stay up and alternate, and the main job runs through a push.
+
+Its first use showed a limit that no quiet run had: with every value sent, this release keeps p99 under 5 ms at 410,000 keys/s a
+core where 0.1.0 mostly doesn't at 340,000 to 385,000, but the push then isn't served within the run, so the rate doesn't count.
+Whether the copy budget or the shared cores of the log hold it back was not profiled. Three runs of this release were stopped at
+a limit of nine minutes, which was too short for the search.
+
+# Figures of release 0.1.0, by the first comparison
+
+## Against Valkey
+
+    ./tarn bench peers [--shape NAME]
+
+The command finds the highest rate at which a store holds p99 under 5 ms, with no failed read, for 10 s. It takes about four
+minutes a shape. Each row is one run with a fresh seed, of both stores on one machine.
+
+| Shape, target | Tarn, keys/s a core | Valkey | Ratio | Tarn with the log's and controller's cores | Client ns a key: Tarn, Valkey |
+|---|--:|--:|--:|--:|--:|
+| `100x256B`, 2 | 1,337,310 | 916,320 | 1.46 | 490,842 | 1,422, 1,106 |
+| | 1,728,290 | 983,280 | 1.76 | 693,117 | 1,181, 960 |
+| | 1,677,660 | 880,700 | 1.90 | 636,372 | 1,233, 1,070 |
+| `100x1KB`, 2 | 767,190 | 403,480 | 1.90 | 277,797 | 1,804, 1,846 |
+| | 739,300 | 523,940 | 1.41 | 285,637 | 2,068, 1,508 |
+| | 752,540 | 467,930 | 1.61 | 281,194 | 2,000, 1,791 |
+| `cluster-100x1KB`, 2 | 245,045 | 452,598 | 0.54 | 205,198 | 2,604, 1,918 |
+| | 245,000 | 381,934 | 0.64 | 204,816 | 2,487, 2,128 |
+| | 244,369 | 513,085 | 0.48 | 203,906 | 2,584, 1,761 |
+| `1x1KB`, 1 | 416,573 | 360,177 | 1.16 | 150,182 | 13,940, 12,044 |
+| | 607,594 | 396,339 | 1.53 | 220,054 | 10,469, 11,493 |
+| | 448,099 | 417,072 | 1.07 | 156,570 | 12,995, 10,437 |
+| `10x15KB`, 1 | 84,371 | 114,034 | 0.74 | 28,500 | 18,075, 13,136 |
+| | 73,445 | 126,875 | 0.58 | 27,777 | 19,470, 11,894 |
+| | 77,676 | 127,990 | 0.61 | 28,690 | 19,311, 12,860 |
+
+Only `1x1KB` meets its target. The runs are of commit `271d672` on one 32-core machine: the cluster had all of it, and the other
+shapes ran two at a time, each under `taskset` on 16 cores. One hiccup of the host fails a 10 s window and lowers either store's
+result by 7%, so a single ratio can be off by a third. Faster machines gave both stores up to twice these rates at similar ratios;
+[the journal](read-path.md#on-other-machines) has those runs.
+
+- **Both** get the same cores, data and open-loop driver: Zipf 0.99 over 0.1 to 2 million keys, distinct within a request,
+  and 1,000 updates a second with the same skew. Every value is checked byte for byte. Neither has a cache or compression,
+  and each client has one network thread.
+- **Tarn** runs with three regions of log and fsync on. A server's whole process is on its one core: the feed, the collector
+  and the compiler too. Sessions are on, and clients check every checksum. The other regions' servers are stopped, so that no
+  hedge can use them. In `1x1KB`, reads of a key that has been slow may [share an answer](../docs/rebuilds.md#a-hot-key), which Valkey's
+  don't; how many did was not counted.
+- **Valkey 9.1** runs one instance a core, without persistence, with `prefetch-batch-max-size 128`,
+  `min-string-size-avoid-copy-reply 8192` and huge pages. The client shards the keys and pipelines one `MGET` per instance.
+
+| Shape | What limits Tarn |
+|---|---|
+| 1 KB values | Over half of the core goes to the kernel, which zeroes and fills socket pages for both stores alike |
+| 15 KB values | The same, and 15 MB of updates a second, which Tarn writes to disk and compacts on that core |
+| 12 servers | Its tail. A read waits for the slowest of four servers, and p99 passes 5 ms while they are 60% busy. Valkey holds it to 80 or 90%. On a faster machine the load generator was the limit for both |
+| All | The collector, the compiler and the feed can each hold the one core for 2 to 4 ms |
+
+A server rehearses reads for its first seconds, so that they are compiled before traffic comes. With one core it can still
+take 10 s of traffic to carry a million keys a second. [The journal](read-path.md) has the profiles.
+
+## Against the baseline
+
+The baseline is commit `5a9448e9b7c1f14314a4bbd8de6f4776cd6467f9`. It and `0fb2bc4` ran in turn on a 32-core machine,
+three times each with a fresh seed. The default local cluster of 3 × 4 servers took 10,000 batch-gets and 1,000 updates a second.
+
+    ./tarn bench bench/workloads/100x256B.toml --set seed=$RANDOM
+
+| | Worst p99 ms of each run | Server ns a key | Client ns a key | Save-to-readable p99 ms, in any window |
+|---|---|---|---|---|
+| Baseline | 6.08, 4.54, 5.76 | 4,851, 4,376, 4,669 | 2,739, 2,507, 2,717 | 47 to 66 |
+| `0fb2bc4` | 3.49, 2.59, 2.82 | 2,759, 2,660, 2,833 | 2,449, 2,404, 2,590 | 75 to 108 |
+
+No read failed or was wrong. Writes take longer to be readable because leaders [let them gather](../docs/ingestion.md#the-stream).
+At this rate a server's CPU goes mostly to waking threads and to compiling, so its cost per key is far above that at its peak.
+
+TLS was measured once, at commit `37dd2e0`: with `--secure`, 2,862 server ns a key, where plain runs took 2,260 to 3,748.
+
+## Through a push, a swap and a rollback
+
+    ./tarn bench bench/workloads/half-peak.toml --pin --servers 1 --clients 4 --set reads_per_second=8000
+
+One server core reads 800,000 keys/s of 256 B, half of its peak above, and loads a push of 2 million keys. These are three runs
+of commit `98c2b9b` on a 32-core machine. No read failed or was wrong.
+
+| | p99 ms of the worst window, in each run |
+|---|---|
+| Quiet, before the push | 2.08, 1.68, 1.66 |
+| The push starts, and the same machine writes it to the log | 3.44, 3.98, 4.51 |
+| The server loads the rest and swaps; it is served after 23, 16 and 28 s | 2.08, 2.46, 2.75 |
+| A rollback, served after 70 to 73 ms, and on | 1.42, 1.22, 2.16 |
+
+All windows are under 5 ms, but the worst is 1.7 to 2.7 times the quiet figure, which **misses** the target of 1.5. The push
+shares the one core. Nearer its peak a server doesn't hold 5 ms through a push: at 1.6 million keys/s the worst windows of three
+runs on a faster, shared machine were 2.5, 8.2 and 791 ms.
+
