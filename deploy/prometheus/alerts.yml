@@ -10,12 +10,14 @@ groups:
         labels: {promise: saved, severity: page}
         annotations:
           summary: "The log takes no writes from {{ $labels.region }}. It needs the log nodes of two regions."
+          runbook: docs/runbook.md#a-region-is-lost
       - alert: TarnLogCopiesBehind
         expr: tarn_log_copies_behind > 0
         for: 10m
         labels: {promise: saved, severity: page}
         annotations:
           summary: "{{ $labels.node }} lacks saved writes, so one more failure stops writing. Its log says why."
+          runbook: docs/runbook.md#a-log-node-waits-or-refuses
       - alert: TarnLogNodeWaiting
         expr: tarn_log_waiting == 1
         for: 3m
@@ -70,6 +72,7 @@ groups:
         labels: {promise: saved, severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-written
     rules:
@@ -80,6 +83,7 @@ groups:
         labels: {promise: written, severity: ticket}
         annotations:
           summary: "{{ $labels.node }} found a damaged replica and is copying it again. Check its disk."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-forward
     rules:
@@ -89,6 +93,7 @@ groups:
         labels: {promise: forward, severity: ticket}
         annotations:
           summary: "Reads in {{ $labels.region }} are refused because no replica has caught up with their sessions."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-one-version
     rules:
@@ -97,25 +102,29 @@ groups:
         for: 5m
         labels: {promise: one-version, severity: ticket}
         annotations:
-          summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's. Runbook: A clock is wrong."
+          summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} off the log's."
+          runbook: docs/runbook.md#a-clock-is-wrong
       - alert: TarnLogTimeInDoubt
         expr: tarn_log_clock_in_doubt == 1
         for: 2m
         labels: {promise: one-version, severity: page}
         annotations:
-          summary: "Most regions' clocks don't bear out the time of {{ $labels.node }}, so pushes as of a time are refused. Runbook: A clock is wrong."
+          summary: "Most regions' clocks don't bear out the time of {{ $labels.node }}, so pushes as of a time are refused."
+          runbook: docs/runbook.md#a-clock-is-wrong
       - alert: TarnRegionBehind
         expr: tarn_controller_datasets_behind > 0 and tarn_controller_active == 1
         for: 10m
         labels: {promise: one-version, severity: ticket}
         annotations:
           summary: "{{ $labels.region }} can't serve the current version of {{ $value }} datasets."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnPushStuck
         expr: max(tarn_controller_pushes_sealed) > 0
         for: 2h
         labels: {promise: one-version, severity: ticket}
         annotations:
           summary: "A finished push is not being activated. `tarn status` shows which region it waits for."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-served
     rules:
@@ -125,18 +134,21 @@ groups:
         labels: {promise: served, severity: page}
         annotations:
           summary: "No replica in {{ $labels.region }} serves {{ $value }} partitions. Their reads cross regions."
+          runbook: docs/runbook.md#replace-a-server
       - alert: TarnPartitionsEndangered
         expr: tarn_controller_partitions_endangered > 0
         for: 5m
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "{{ $value }} partitions in {{ $labels.region }} are down to one replica."
+          runbook: docs/runbook.md#replace-a-server
       - alert: TarnRegionsUnhealthy
         expr: max(tarn_controller_regions_healthy) < 3
         for: 2m
         labels: {promise: served, severity: page}
         annotations:
           summary: "Only {{ $value }} regions are healthy. The others are lost, impaired or drained."
+          runbook: docs/runbook.md#a-region-is-lost
       - alert: TarnReadsFailing
         expr: |
           sum by (region) (rate(tarn_gateway_requests_seconds_count{outcome=~"UNAVAILABLE|INTERNAL|CORRUPT"}[2m]))
@@ -145,6 +157,7 @@ groups:
         labels: {promise: served, severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the gateway requests in {{ $labels.region }} fail."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnReadsShed
         expr: |
           sum by (region) (rate(tarn_read_shed_total[2m]))
@@ -153,29 +166,34 @@ groups:
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "Servers in {{ $labels.region }} shed reads: they are overloaded, or a dataset is over its quota."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnReadsSlow
         expr: histogram_quantile(0.99, sum by (region, le) (rate(tarn_read_latency_seconds_bucket[2m]))) > 0.005
         for: 10m
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "The servers' read p99 in {{ $labels.region }} is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnNodeDown
         expr: up{job="tarn"} == 0 or tarn_ready == 0
         for: 10m
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnCertificateExpiring
         expr: min(tarn_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "A node's certificate expires in {{ $value | humanizeDuration }}. Run `tarn security renew`."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnUnmonitored
         expr: absent(tarn_controller_active == 1)
         for: 2m
         labels: {promise: served, severity: page}
         annotations:
           summary: "No active controller is scraped, so most other alerts can't fire."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-lag
     rules:
@@ -185,6 +203,7 @@ groups:
         labels: {promise: lag, severity: page}
         annotations:
           summary: "Servers in {{ $labels.region }} can't tell whether a version is current, so the lag they report grows."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-fresh
     rules:
@@ -194,6 +213,7 @@ groups:
         labels: {promise: fresh, severity: page}
         annotations:
           summary: "A serving replica in {{ $labels.region }} may lack writes that are more than 10 s old."
+          runbook: docs/runbook.md#other-alerts
       - alert: TarnDatasetOutgrown
         expr: tarn_controller_datasets_outgrown > 0 and tarn_controller_active == 1
         labels: {promise: fresh, severity: page}
@@ -228,3 +248,4 @@ groups:
         labels: {promise: converged, severity: ticket}
         annotations:
           summary: "A writer saved malformed records, which every replica skips. The leaders' logs name them."
+          runbook: docs/runbook.md#other-alerts
