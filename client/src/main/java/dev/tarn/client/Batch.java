@@ -98,6 +98,7 @@ final class Batch {
                 true,
                 (int) (deadlineMs - part.sentMs),
                 schemas,
+                part.replica.remote(),
                 held == null ? GetRequest.NONE_HELD : held.of(part, version));
     }
 }

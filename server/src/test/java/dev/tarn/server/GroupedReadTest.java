@@ -67,6 +67,7 @@ class GroupedReadTest {
                 asStored,
                 GetRequest.NO_TIMEOUT,
                 0,
+                false,
                 GetRequest.NONE_HELD);
     }
 

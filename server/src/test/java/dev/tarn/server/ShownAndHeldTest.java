@@ -44,7 +44,7 @@ class ShownAndHeldTest {
     private GetReply get(long minPosition, HeldValue... held) {
         byte[][] keys = {KEY.getBytes(UTF_8)};
         GetRequest request = new GetRequest(
-                Rig.DATASET, 1, keys, new long[] {minPosition}, 0, null, true, GetRequest.NO_TIMEOUT, 0, held);
+                Rig.DATASET, 1, keys, new long[] {minPosition}, 0, null, true, GetRequest.NO_TIMEOUT, 0, false, held);
         return rig.await(rig.server("b").serveTogether(List.of(request)).getFirst());
     }
 

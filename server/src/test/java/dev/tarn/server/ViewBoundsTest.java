@@ -60,6 +60,7 @@ class ViewBoundsTest {
                 true,
                 GetRequest.NO_TIMEOUT,
                 schemas,
+                false,
                 GetRequest.NONE_HELD);
     }
 

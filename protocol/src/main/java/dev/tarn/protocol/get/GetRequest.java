@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     with CORRUPT if one is not right; ask again {@link #checkedByServer}, which lets the server find and repair it
  * @param timeoutMs after this long nobody waits for the reply
  * @param schemas how many of the dataset's schemas the server must know, for the view to mean what the caller meant
+ * @param abroad whether the caller is in another region than the server, whose canary is then not current for it
  * @param held per key; empty if the caller holds nothing
  */
 public record GetRequest(
@@ -24,6 +25,7 @@ public record GetRequest(
         boolean asStored,
         int timeoutMs,
         int schemas,
+        boolean abroad,
         @Nullable HeldValue[] held) {
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
@@ -34,15 +36,17 @@ public record GetRequest(
     /** A request whose entries the server checks. */
     public GetRequest(
             long datasetId, long version, byte[][] keys, long[] minPositions, int waitMs, @Nullable View view) {
-        this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0, NONE_HELD);
+        this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0, false, NONE_HELD);
     }
 
     /** The same request, for entries as they are stored. */
     public GetRequest checkedByCaller() {
-        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, true, timeoutMs, schemas, held);
+        return new GetRequest(
+                datasetId, version, keys, minPositions, waitMs, view, true, timeoutMs, schemas, abroad, held);
     }
 
     public GetRequest checkedByServer() {
-        return new GetRequest(datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas, held);
+        return new GetRequest(
+                datasetId, version, keys, minPositions, waitMs, view, false, timeoutMs, schemas, abroad, held);
     }
 }

@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * Release 0.1.0 neither sends nor reads anything after the keys.
+ * The top bit of {@code schemas} is {@link GetRequest#abroad}. Release 0.1.0 neither sends nor reads anything after the keys.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
 public final class RequestCodec {
     private static final int HEADER_BYTES = 29;
     private static final int HAS_POSITION = 0x8000;
+    private static final int ABROAD = Integer.MIN_VALUE;
     private static final int HELD_POSITION_BITS = 48;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final byte FIELDS = 0;
@@ -63,7 +64,7 @@ public final class RequestCodec {
             }
             out.writeBytes(keys[i]);
         }
-        out.writeInt(request.timeoutMs()).writeInt(request.schemas());
+        out.writeInt(request.timeoutMs()).writeInt(request.schemas() | (request.abroad() ? ABROAD : 0));
         @Nullable HeldValue[] held = request.held();
         for (int i = 0; i < held.length; i++) {
             HeldValue value = held[i];
@@ -160,7 +161,11 @@ public final class RequestCodec {
     }
 
     public int schemas() {
-        return schemas;
+        return schemas & ~ABROAD;
+    }
+
+    public boolean abroad() {
+        return (schemas & ABROAD) != 0;
     }
 
     public boolean asStored() {

@@ -84,7 +84,7 @@ final class BatchRead {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
-        freshAsOfMs = request.version() < found.currentVersionFor(request.version())
+        freshAsOfMs = request.version() < found.currentVersionFor(request.version(), request.abroad())
                 ? found.controlFreshAsOfMs(request.version())
                 : behindFreshAsOfMs;
         if (slots.length < request.count()) {
@@ -137,7 +137,8 @@ final class BatchRead {
 
     /** Whether the request knows of a version or a write that should arrive here soon. */
     boolean isAhead() {
-        return request.version() > source().currentVersionFor(request.version()) || !awaitedPositions.isEmpty();
+        return request.version() > source().currentVersionFor(request.version(), request.abroad())
+                || !awaitedPositions.isEmpty();
     }
 
     WaitingReads.Goal awaited() {
@@ -179,7 +180,7 @@ final class BatchRead {
             replyBytes = out.writerIndex() - start;
             ReplyCodec.writeHeader(
                     out.writerIndex(start),
-                    source().currentVersionFor(request.version()),
+                    source().currentVersionFor(request.version(), request.abroad()),
                     lagMs(nowMs),
                     request.count(),
                     storedBytes);

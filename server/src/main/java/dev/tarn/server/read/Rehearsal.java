@@ -212,6 +212,7 @@ public final class Rehearsal {
                 true,
                 GetRequest.NO_TIMEOUT,
                 0,
+                false,
                 held);
     }
 

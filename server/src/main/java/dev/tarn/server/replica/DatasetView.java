@@ -57,13 +57,20 @@ public final class DatasetView {
         return currentVersion;
     }
 
-    /** What a reply to a read of this version gives as current. A canary or a held push is not behind the current one. */
-    public long currentVersionFor(long asked) {
-        return asked < 0
-                        || (asked > currentVersion
-                                && asked == dataset.getCanary().getNumber())
-                ? asked
-                : currentVersion;
+    /**
+     * What a reply to a read of this version gives as current. A canary or a held push is not behind the current one.
+     *
+     * @param abroad whether the caller is in another region, which doesn't serve this one's canary
+     */
+    public long currentVersionFor(long asked, boolean abroad) {
+        if (asked < 0 || !dataset.hasCanary()) {
+            return asked < 0 ? asked : currentVersion;
+        }
+        long canary = dataset.getCanary().getNumber();
+        if (asked == canary) {
+            return canary;
+        }
+        return abroad ? canary - 1 : currentVersion;
     }
 
     /** Whether streamed writes have a time to live. */
