@@ -10,6 +10,7 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ final class EncodedWrites {
         if (codec.isBytes() && !record.hasPut() && !record.hasDelete()) {
             throw invalid("holds opaque bytes, which have no fields to set");
         }
-        StreamRecords.validate(record, codec);
+        StreamRecords.validate(record, codec, Origin.NEW);
         checkOrder(record);
         OptionalInt schemaId = StreamRecords.schemaId(record, codec);
         return schemaId.isPresent() ? withFingerprint(record, schemaId.getAsInt()) : record;

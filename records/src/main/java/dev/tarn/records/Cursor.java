@@ -1,6 +1,5 @@
 package dev.tarn.records;
 
-import com.google.common.primitives.Ints;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.nio.ByteBuffer;
@@ -16,8 +15,8 @@ import org.apache.avro.Schema;
 final class Cursor {
     private static final int FREE_ITEMS = 1 << 14;
     private static final int ITEMS_PER_BYTE = 16;
-    /** Resolving a value passes over its nested records more than once. */
-    private static final int READING_SLACK = 16;
+    /** What release 0.1.0 accepted in a value of any size. All that it saved must still be read. */
+    private static final long STORED_ITEMS = 1 << 26;
 
     private final ByteBuffer buffer;
     private int position;
@@ -25,25 +24,25 @@ final class Cursor {
     private boolean mixed;
 
     Cursor(ByteBuffer value) {
-        this(value.slice(), READING_SLACK);
+        this(value.slice(), STORED_ITEMS);
     }
 
     Cursor(byte[] value) {
-        this(ByteBuffer.wrap(value), READING_SLACK);
+        this(ByteBuffer.wrap(value), STORED_ITEMS);
     }
 
-    private Cursor(ByteBuffer value, int slack) {
+    private Cursor(ByteBuffer value, long freeItems) {
         buffer = value.order(ByteOrder.LITTLE_ENDIAN);
-        itemsLeft = slack * itemLimit(buffer.limit());
+        itemsLeft = freeItems + (long) ITEMS_PER_BYTE * buffer.limit();
     }
 
     /** For checking a value in one pass, before it is stored. */
     static Cursor ofNewInput(ByteBuffer value) {
-        return new Cursor(value.slice(), 1);
+        return new Cursor(value.slice(), FREE_ITEMS);
     }
 
     /**
-     * How many fields and elements a value of some size may have. Nulls and empty records take no bytes, so a few bytes
+     * How many fields and elements a new value of some size may have. Nulls and empty records take no bytes, so a few bytes
      * could otherwise stand for any amount of work.
      */
     static long itemLimit(int bytes) {
@@ -119,7 +118,8 @@ final class Cursor {
         return fields;
     }
 
-    private void spend(long items) {
+    /** Counts items that are about to be read. Skipping counts none, as its work follows the bytes. */
+    void spend(long items) {
         itemsLeft -= items;
         if (items < 0 || itemsLeft < 0) {
             throw malformed("it has too many items for its size");
@@ -186,13 +186,21 @@ final class Cursor {
 
     /** The number of items in the next block of an array or map; 0 at its end. */
     int readBlock() {
+        int count = readCount();
+        spend(count);
+        return count;
+    }
+
+    private int readCount() {
         long count = readLong();
         if (count < 0) {
             count = -count;
             readLong();
         }
-        spend(count);
-        return Ints.saturatedCast(count);
+        if (count < 0 || count > Integer.MAX_VALUE) {
+            throw malformed("it has too many items for its size");
+        }
+        return (int) count;
     }
 
     void skip(Schema schema) {
@@ -203,14 +211,13 @@ final class Cursor {
             case UNION -> skip(readChoice(schema.getTypes()));
             case ARRAY -> skipArray(schema.getElementType());
             case MAP -> skipMap(schema.getValueType());
-            case RECORD -> skipFields(schema, schema.getFields().size());
+            case RECORD -> skipAll(Blanks.of(schema).solid());
         }
     }
 
     /** Passes over the first fields of a record. */
     void skipFields(Schema record, int count) {
         List<Schema.Field> fields = record.getFields();
-        spend(count);
         for (int i = 0; i < count; i++) {
             skip(fields.get(i).schema());
         }
@@ -221,21 +228,27 @@ final class Cursor {
         int size = fixedSize(item);
         if (size >= 0) {
             advance((long) count * size);
-        } else {
+        } else if (!Blanks.isBlank(item)) {
             for (int i = 0; i < count; i++) {
                 skip(item);
             }
         }
     }
 
+    private void skipAll(List<Schema> types) {
+        for (int i = 0; i < types.size(); i++) {
+            skip(types.get(i));
+        }
+    }
+
     private void skipArray(Schema item) {
-        for (int count = readBlock(); count > 0; count = readBlock()) {
+        for (int count = readCount(); count > 0; count = readCount()) {
             skip(item, count);
         }
     }
 
     private void skipMap(Schema item) {
-        for (int count = readBlock(); count > 0; count = readBlock()) {
+        for (int count = readCount(); count > 0; count = readCount()) {
             for (int i = 0; i < count; i++) {
                 advance(readLong());
                 skip(item);

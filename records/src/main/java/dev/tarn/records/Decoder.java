@@ -2,6 +2,7 @@ package dev.tarn.records;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Collections;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -67,6 +68,13 @@ final class Decoder {
     @SuppressWarnings("unchecked")
     private static Collection<@Nullable Object> readArray(Schema schema, Cursor in) {
         int count = in.readBlock();
+        if (count > MAX_RESERVED_ITEMS && Blanks.isBlank(schema.getElementType())) {
+            int total = 0;
+            for (; count > 0; count = in.readBlock()) {
+                total += count;
+            }
+            return Collections.nCopies(total, read(schema.getElementType(), in));
+        }
         Collection<@Nullable Object> items = (Collection<@Nullable Object>)
                 GenericData.get().newArray(null, Math.min(count, MAX_RESERVED_ITEMS), schema);
         for (; count > 0; count = in.readBlock()) {

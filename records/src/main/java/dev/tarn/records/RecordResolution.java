@@ -88,7 +88,7 @@ final class RecordResolution extends Resolution {
             in.skip(field.schema());
         }
         int end = in.position();
-        out.spend(links.length);
+        out.spend(Math.max(0, links.length - present.size()));
         for (Schema.Field field : reader.getFields()) {
             Link link = links[field.pos()];
             if (link == null || starts[field.pos()] < 0) {

@@ -230,7 +230,14 @@ abstract class Resolution {
                     if (keyed) {
                         out.writeBytes(in.read(in.readLong()));
                     }
+                    int read = in.position();
+                    int written = out.size();
                     item.copy(in, out);
+                    if (!keyed && in.position() == read) {
+                        // The items are blank, so they are all alike.
+                        out.repeatFrom(written, count - 1);
+                        break;
+                    }
                 }
             }
             out.writeLong(0);

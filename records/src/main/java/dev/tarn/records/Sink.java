@@ -78,6 +78,15 @@ final class Sink {
         size += value.length;
     }
 
+    /** Writes the bytes from {@code start} on so many more times. */
+    void repeatFrom(int start, int times) {
+        int length = size - start;
+        reserve((long) length * times);
+        for (int i = 0; length > 0 && i < times; i++, size += length) {
+            System.arraycopy(bytes, start, bytes, size, length);
+        }
+    }
+
     void writeRaw(Sink other) {
         copy(other.toBuffer(), 0, other.size);
     }
@@ -111,8 +120,8 @@ final class Sink {
         return value;
     }
 
-    private void reserve(int more) {
-        long needed = (long) size + more;
+    private void reserve(long more) {
+        long needed = size + more;
         if (needed > bytes.length) {
             Limits.check("A value's size in bytes", needed, Limits.REQUEST_BYTES);
             bytes = Arrays.copyOf(bytes, (int) Math.max(needed + MAX_NUMBER_BYTES, 2L * bytes.length));

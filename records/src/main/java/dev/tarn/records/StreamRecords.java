@@ -40,7 +40,7 @@ public final class StreamRecords {
     }
 
     /** Throws unless a write is within the limits, and fits the schema that it names. */
-    public static void validate(StreamRecord record, DatasetCodec codec) {
+    public static void validate(StreamRecord record, DatasetCodec codec, Origin origin) {
         Limits.checkKeyLength(record.getKey().size());
         Limits.check("A write id's size in bytes", record.getIdBytes().size(), Limits.WRITE_ID_BYTES);
         Limits.check("A value's size in bytes", record.getPut().size(), Limits.VALUE_BYTES);
@@ -51,8 +51,8 @@ public final class StreamRecords {
             throw new Misfit("Only a delete has its order apart from its fields");
         }
         switch (record.getChangeCase()) {
-            case PUT -> codec.values().validate(record.getPut().asReadOnlyByteBuffer());
-            case SET -> codec.updates().validate(record.getSet());
+            case PUT -> codec.values().validate(record.getPut().asReadOnlyByteBuffer(), origin);
+            case SET -> codec.updates().validate(record.getSet(), origin);
             case ADD -> codec.updates().validateAmounts(record.getAdd());
             case APPEND -> {
                 if (record.getKeepLast() < 1) {

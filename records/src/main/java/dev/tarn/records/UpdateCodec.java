@@ -68,7 +68,11 @@ public final class UpdateCodec {
 
     /** Throws unless each field is in the schema that the update names, and has a value of its type. */
     public void validate(FieldUpdates updates) {
-        forEach(updates, (field, bytes) -> Validator.check(field.schema(), bytes));
+        validate(updates, Origin.NEW);
+    }
+
+    void validate(FieldUpdates updates, Origin origin) {
+        forEach(updates, (field, bytes) -> Validator.check(field.schema(), bytes, origin));
     }
 
     public void validateAmounts(FieldUpdates amounts) {
@@ -78,7 +82,7 @@ public final class UpdateCodec {
     public void validateItems(FieldUpdates items) {
         forEach(items, (field, bytes) -> {
             requireArray(field);
-            Validator.check(field.schema(), bytes);
+            Validator.check(field.schema(), bytes, Origin.NEW);
             Schema type = field.schema();
             if (type.isUnion() && new Cursor(bytes).readChoice(type.getTypes()).isNullable()) {
                 throw new Misfit("takes a list of items to append, not null").in(field.name());

@@ -14,22 +14,22 @@ final class Validator {
         this.in = in;
     }
 
-    static void check(Schema schema, ByteBuffer bytes) {
-        Cursor in = Cursor.ofNewInput(bytes);
+    static void check(Schema schema, ByteBuffer bytes, Origin origin) {
+        Cursor in = origin.open(bytes);
         new Validator(in).check(schema);
         in.expectEnd();
     }
 
     /** With its schema id. It may be a mixed row that was read, and is now put as it is. */
-    static void checkValue(Schemas schemas, ByteBuffer value) {
-        Cursor in = Cursor.ofNewInput(value);
+    static void checkValue(Schemas schemas, ByteBuffer value, Origin origin) {
+        Cursor in = origin.open(value);
         Schema schema = schemas.value(in.readSchemaId());
         new Validator(in).check(schema);
         if (!in.isMixed()) {
             in.expectEnd();
             return;
         }
-        Cursor again = Cursor.ofNewInput(value);
+        Cursor again = origin.open(value);
         int id = again.readSchemaId();
         boolean[] given = new boolean[schema.getFields().size()];
         for (Cell cell : MixedRows.read(schemas, id, schema.getFields(), again)) {
@@ -38,15 +38,15 @@ final class Validator {
             if (link != null) {
                 given[link.to().pos()] = true;
             }
-            cell.parts().forEach(part -> checkPart(schemas, part, cell));
+            cell.parts().forEach(part -> checkPart(schemas, part, cell, origin));
         }
         require(
                 schema.getFields().stream().allMatch(field -> given[field.pos()] || Types.isOptional(field)),
                 "it lacks a required field");
     }
 
-    private static void checkPart(Schemas schemas, Part part, Cell cell) {
-        check(part.field().schema(), part.bytes());
+    private static void checkPart(Schemas schemas, Part part, Cell cell, Origin origin) {
+        check(part.field().schema(), part.bytes(), origin);
         RecordResolution.Link link =
                 schemas.resolution(part.schemaId(), cell.last().schemaId()).from(part.field());
         require(
@@ -63,7 +63,7 @@ final class Validator {
             case INT, LONG, DATE, TIME, TIMESTAMP, LOCAL_TIMESTAMP, DURATION -> checkInteger(schema);
             case ENUM -> in.readChoice(schema.getEnumSymbols());
             case UNION -> check(in.readChoice(schema.getTypes()));
-            case RECORD -> in.enter(schema.getFields()).forEach(field -> check(field.schema()));
+            case RECORD -> checkFields(Blanks.of(schema));
             case ARRAY -> checkItems(schema.getElementType(), false);
             case MAP -> checkItems(schema.getValueType(), true);
             case DECIMAL ->
@@ -78,6 +78,11 @@ final class Validator {
         }
     }
 
+    private void checkFields(Blanks record) {
+        in.spend(record.items());
+        record.solid().forEach(this::check);
+    }
+
     private void checkInteger(Schema schema) {
         long value = in.readLong();
         boolean fits = schema.getType() == Schema.Type.LONG || value == (int) value;
@@ -89,7 +94,12 @@ final class Validator {
     }
 
     private void checkItems(Schema item, boolean keyed) {
+        boolean blank = !keyed && Blanks.isBlank(item);
         for (int count = in.readBlock(); count > 0; count = in.readBlock()) {
+            if (blank) {
+                in.spend(count * Blanks.itemsIn(item));
+                continue;
+            }
             for (int i = 0; i < count; i++) {
                 if (keyed) {
                     checkString();

@@ -64,8 +64,12 @@ public final class ValueCodec {
 
     /** Throws unless the bytes are a value of the schema that they name. Needs no more memory than their size. */
     public void validate(ByteBuffer value) {
+        validate(value, Origin.NEW);
+    }
+
+    void validate(ByteBuffer value, Origin origin) {
         if (!schemas.isBytes()) {
-            Validator.checkValue(schemas, value);
+            Validator.checkValue(schemas, value, origin);
         }
     }
 

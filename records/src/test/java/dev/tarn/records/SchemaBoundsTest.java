@@ -8,8 +8,11 @@ import static dev.tarn.records.Fixtures.row;
 import static dev.tarn.records.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.FieldUpdates;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -71,10 +74,32 @@ class SchemaBoundsTest {
         DatasetCodec codec = codec(row("x {'type':'array','items':" + record("E", "n 'null'") + "}"));
         byte[] eightMillion = {1, -2, -1, -1, 7, 0};
         assertRefused(() -> codec.values().validate(ByteBuffer.wrap(eightMillion)), "too many items");
-        assertRefused(() -> codec.values().toRecord(eightMillion), "too many items");
-        assertRefused(() -> codec.values().reader().toJson(eightMillion), "too many items");
+        byte[] billion = {1, -2, -1, -1, -1, 7, 0};
+        assertRefused(() -> codec.values().validate(ByteBuffer.wrap(billion), Origin.SAVED), "too many items");
+        assertRefused(() -> codec.values().toRecord(billion), "too many items");
+        assertRefused(() -> codec.values().reader().toJson(billion), "too many items");
         assertRefused(
                 () -> codec.values().fromJava(Map.of("x", Collections.nCopies(1 << 23, Map.of()))), "too many items");
+    }
+
+    @Test
+    void aSavedValueCostsItsBytesAndNotItsItems() {
+        String[] fields =
+                IntStream.range(0, 5000).mapToObj(i -> "n" + i + " 'null'").toArray(String[]::new);
+        fields[0] = "i 'int'";
+        String wide = "w {'type':'array','items':" + record("W", fields) + "}";
+        DatasetCodec codec = codec(
+                row("x {'type':'array','items':" + record("E", "n 'null'") + "}", wide),
+                row("x {'type':'array','items':" + record("E", "n 'null'", "m 'null','default':null") + "}", wide));
+        // Eight million of E, then 4,096 of W.
+        byte[] value = Arrays.copyOf(new byte[] {1, -2, -1, -1, 7, 0, -128, 64}, 8 + 4096 + 1);
+        FieldUpdates set = codec.updates().fromJava(Map.of("w", List.of()));
+        for (int i = 0; i < 3000; i++) {
+            codec.values().validate(ByteBuffer.wrap(value), Origin.SAVED);
+            byte[] updated = codec.updates().merge(value, List.of(set));
+            assertThat(((List<?>) codec.values().toRecord(updated).get("x")).size())
+                    .isEqualTo((1 << 23) - 1);
+        }
     }
 
     @Test

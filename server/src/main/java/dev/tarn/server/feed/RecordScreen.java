@@ -12,6 +12,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
 import java.io.IOException;
 import java.util.Optional;
@@ -72,7 +73,7 @@ final class RecordScreen {
                             && fingerprints[schema - 1] == record.getSchemaFingerprint(),
                     "names a schema that the dataset doesn't have");
         }
-        StreamRecords.validate(record, codec);
+        StreamRecords.validate(record, codec, Origin.SAVED);
         return Optional.of(record);
     }
 

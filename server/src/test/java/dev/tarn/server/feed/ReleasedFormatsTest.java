@@ -41,6 +41,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedFormatsTest {
     private static final Path FIXTURES = Path.of("src", "test", "resources");
     private static final int SEGMENT_BYTES = 1 << 20;
+    private static final List<String> ROWS = List.of(
+            "{\"name\": \"pushed\", \"size\": 1}",
+            "{\"name\": \"streamed\", \"size\": 20}",
+            "absent",
+            "{\"name\": \"updated\", \"size\": 40}");
 
     @TempDir
     Path dir;
@@ -58,7 +63,7 @@ class ReleasedFormatsTest {
             try (StreamStore stream = StreamStore.open(disk.streamDir(id), SEGMENT_BYTES);
                     Base base = Base.open(
                             disk.baseDir(id, States.currentVersion(members).getPushId()))) {
-                assertRows(members, stream, base);
+                assertThat(read(members, stream, base, GenericRecord::toString)).isEqualTo(ROWS);
             }
         }
         assertThat(paths)
@@ -122,6 +127,20 @@ class ReleasedFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = "format-1")
     void theLogsRebuildTheSameRows(String release) throws IOException {
+        assertThat(rebuild(release, GenericRecord::toString)).isEqualTo(ROWS);
+    }
+
+    @Test
+    void valuesOfMoreItemsThanANewOneMayHaveAreKept() throws IOException {
+        assertThat(rebuild("format-1/blanks", row -> size(row.get("nulls")) + " " + size(row.get("empties"))))
+                .containsExactly("300000 1", "400000 20000", "300000 300000", "absent");
+    }
+
+    private static int size(Object array) {
+        return ((List<?>) array).size();
+    }
+
+    private List<String> rebuild(String release, Function<GenericRecord, String> show) throws IOException {
         ClusterState state = ControlFold.EMPTY;
         for (LogRecord record : records(release, "control")) {
             state = ControlFold.apply(state, record.offset(), ControlRecord.parseFrom(record.value()))
@@ -143,7 +162,7 @@ class ReleasedFormatsTest {
             assertThat(new StreamWriter(stream, () -> members, SEGMENT_BYTES)
                             .write(records(release, "stream"), new RecordScreen(members, 0), true))
                     .isEqualTo(new StreamWriter.Written(StreamWriter.Obstacle.NONE, List.of()));
-            assertRows(members, stream, base);
+            return read(members, stream, base, show);
         }
     }
 
@@ -160,15 +179,6 @@ class ReleasedFormatsTest {
                             .orElse("absent"))
                     .toList();
         }
-    }
-
-    private void assertRows(Dataset members, StreamStore stream, Base base) {
-        assertThat(read(members, stream, base, GenericRecord::toString))
-                .containsExactly(
-                        "{\"name\": \"pushed\", \"size\": 1}",
-                        "{\"name\": \"streamed\", \"size\": 20}",
-                        "absent",
-                        "{\"name\": \"updated\", \"size\": 40}");
     }
 
     private static List<LogRecord> records(String release, String log) throws IOException {
