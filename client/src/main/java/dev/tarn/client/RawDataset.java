@@ -77,6 +77,11 @@ public final class RawDataset {
         return writer.room(name);
     }
 
+    /** For writes that must not be saved past a failed one. Close it after them. */
+    public WriteSequence sequence() {
+        return writer.sequence(name);
+    }
+
     /** Checks the whole batch, then sends it. One client's writes to a key are saved in the order of its calls. */
     public CompletableFuture<WriteResult> writeAsync(List<Write> writes) {
         return writeAsync(writes, null);

@@ -19,7 +19,9 @@ import dev.tarn.records.Schemas;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.apache.avro.Schema;
@@ -32,7 +34,9 @@ final class Writer {
             String name,
             List<Schema> schemas,
             Function<Dataset, List<Write>> encoder,
-            @Nullable Session session) {
+            @Nullable Session session,
+            BooleanSupplier inTurn,
+            Log log) {
         EncodedWrites encode(Dataset dataset) {
             EncodedWrites writes = new EncodedWrites(dataset, encoder.apply(dataset));
             if (session != null) {
@@ -60,8 +64,21 @@ final class Writer {
 
     CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        Request request = new Request(name, schemas, encoder, session);
-        return queue.submit(name, new Call(request, tryEncode(request, known(name))));
+        return submit(new Request(name, schemas, encoder, session, () -> true, log));
+    }
+
+    /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
+    CompletableFuture<WriteResult> write(
+            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Log via) {
+        return submit(new Request(name, List.of(), encoder, null, inTurn, via));
+    }
+
+    WriteSequence sequence(String name) {
+        return new WriteSequence(name, this, log.haltingOnFailure());
+    }
+
+    private CompletableFuture<WriteResult> submit(Request request) {
+        return queue.submit(request.name(), new Call(request, tryEncode(request, known(request.name()))));
     }
 
     CompletableFuture<Void> room(String name) {
@@ -146,7 +163,7 @@ final class Writer {
                 && (States.upgraded(control.state()) || !writes.needsUpgrade());
     }
 
-    private CompletableFuture<Long> append(Topic topic, EncodedWrites writes, int index) {
+    private static CompletableFuture<Long> append(Log log, Topic topic, EncodedWrites writes, int index) {
         StreamRecord record = writes.writes.get(index).record();
         if (!record.hasWindow()) {
             return log.append(topic, writes.partitions[index], writes.records[index]);
@@ -170,18 +187,20 @@ final class Writer {
         return handedOver.thenRun(() -> session.observe(partition, position));
     }
 
-    private CompletableFuture<WriteResult> send(EncodedWrites writes, @Nullable Session session, IntConsumer ended) {
+    private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, IntConsumer ended) {
+        Session session = request.session();
         Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = WriteRefusals.of(
                         control.state(), writes.dataset.getSpec().getName())
                 .or(control::logLost)
+                .or(() -> request.inTurn().getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted()))
                 .orElse(null);
         List<CompletableFuture<@Nullable TarnException>> failures = new ArrayList<>(writes.records.length);
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
             int index = i;
             CompletableFuture<Long> appended =
-                    refusal == null ? append(topic, writes, i) : CompletableFuture.failedFuture(refusal);
+                    refusal == null ? append(request.log(), topic, writes, i) : CompletableFuture.failedFuture(refusal);
             CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
             CompletableFuture<?> done = session == null
                     ? saved
@@ -218,7 +237,7 @@ final class Writer {
 
         @Override
         public CompletableFuture<WriteResult> send(EncodedWrites writes, IntConsumer ended) {
-            return Writer.this.send(writes, request.session(), ended);
+            return Writer.this.send(writes, request, ended);
         }
     }
 }

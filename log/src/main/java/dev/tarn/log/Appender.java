@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.Callback;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Feeds one producer from a thread of its own. A record waits here, in its topic's line, until the producer takes it.
  * A failure before then is certain, and any failure after it leaves the outcome unknown. Nothing is ever sent twice
  * but by the producer's idempotent retry.
+ *
+ * <p>A producer that gives up on a record goes on with the next, which leaves a gap. An appender that halts stops at
+ * its first failure instead: it refuses what waits here, and aborts what the producer holds.
  */
 final class Appender implements AutoCloseable {
     private static final long MAX_WAITING_BYTES = 2L * Limits.REQUEST_BYTES;
@@ -49,7 +53,11 @@ final class Appender implements AutoCloseable {
     /** Ends the thread's wait, and is never sent. */
     private final Append wakeUp = new Append(new ProducerRecord<>("", new byte[0]), 0);
 
+    private final boolean halts;
+    private final AtomicBoolean aborted = new AtomicBoolean();
+
     private volatile boolean closed;
+    private volatile boolean halted;
 
     // Only the thread touches these.
     private final Map<String, Queue<Append>> lines = new LinkedHashMap<>();
@@ -61,6 +69,15 @@ final class Appender implements AutoCloseable {
     private long flowingNanos = System.nanoTime();
 
     Appender(Lane lane, Function<TopicIdentities, Producer<byte[], byte[]>> producers, @Nullable Pacer pacer) {
+        this(lane, producers, pacer, false);
+    }
+
+    Appender(
+            Lane lane,
+            Function<TopicIdentities, Producer<byte[], byte[]>> producers,
+            @Nullable Pacer pacer,
+            boolean halts) {
+        this.halts = halts;
         this.lane = lane;
         this.producers = producers;
         stalls = new StallWatch(lane);
@@ -173,6 +190,9 @@ final class Appender implements AutoCloseable {
 
     /** Returns why the producer did not take the record, or null if it did. */
     private @Nullable Exception offer(Append append) {
+        if (halted) {
+            return new TarnException(ErrorCode.UNAVAILABLE, "The write was not sent, since an earlier one failed");
+        }
         try {
             if (producer == null) {
                 producer = producers.apply(identities);
@@ -207,6 +227,7 @@ final class Appender implements AutoCloseable {
     }
 
     private void refuse(Append append, TarnException reason) {
+        halted = halts;
         waitingBytes.addAndGet(-append.bytes());
         append.result.completeExceptionally(reason);
     }
@@ -264,7 +285,14 @@ final class Appender implements AutoCloseable {
             if (Thread.currentThread() == thread) {
                 // The producer calls back inside send() only when it has not queued the record.
                 refusal = failure;
-            } else if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
+                return;
+            }
+            if (failure != null && halts && !aborted.getAndSet(true)) {
+                halted = true;
+                // This is the producer's own thread, so it sends nothing more before it closes.
+                Objects.requireNonNull(producer).close(Duration.ZERO);
+            }
+            if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
                 // Had it been retried, an attempt from before the right was withdrawn might have been saved.
                 result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
             } else if (failure != null) {

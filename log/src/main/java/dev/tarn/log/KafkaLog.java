@@ -29,6 +29,8 @@ public final class KafkaLog implements Log {
 
     private static final boolean UNLIMITED = Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS));
 
+    private final ClusterConfig cluster;
+    private final boolean halts;
     private final KafkaClients clients;
     private final String region;
     private final LoadingCache<Topic, String> names;
@@ -41,6 +43,12 @@ public final class KafkaLog implements Log {
     private record Producing(Lane lane, int number) {}
 
     public KafkaLog(ClusterConfig cluster, String region) {
+        this(cluster, region, false);
+    }
+
+    private KafkaLog(ClusterConfig cluster, String region, boolean halts) {
+        this.cluster = cluster;
+        this.halts = halts;
         this.clients = new KafkaClients(cluster);
         this.region = region;
         int brokers = cluster.nodes(Role.LOG, region).size();
@@ -58,6 +66,11 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Saved> appendTimed(Topic topic, int partition, byte[] value) {
         return append(topic, partition, value, saved -> new Saved(saved.offset(), saved.timestamp()));
+    }
+
+    @Override
+    public Log haltingOnFailure() {
+        return new KafkaLog(cluster, region, true);
     }
 
     private <T> CompletableFuture<T> append(
@@ -81,7 +94,8 @@ public final class KafkaLog implements Log {
         boolean paced = bulk && !UNLIMITED;
         return appenders.computeIfAbsent(
                 new Producing(lane, bulk ? partition % bulkProducers : 0),
-                unused -> new Appender(lane, identities -> clients.producer(lane, identities), paced ? pacer : null));
+                unused -> new Appender(
+                        lane, identities -> clients.producer(lane, identities), paced ? pacer : null, halts));
     }
 
     @Override

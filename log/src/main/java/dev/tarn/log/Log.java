@@ -25,6 +25,14 @@ public interface Log extends AutoCloseable {
         });
     }
 
+    /**
+     * A new connection that stops at its first failed append, so that no partition saves a record of it without all
+     * its earlier ones. The caller closes it.
+     */
+    default Log haltingOnFailure() {
+        throw new UnsupportedOperationException("This log can't call appends back");
+    }
+
     record Saved(long offset, long appendTimeMs) {}
 
     /**

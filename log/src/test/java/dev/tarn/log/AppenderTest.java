@@ -76,6 +76,20 @@ class AppenderTest {
         }
     }
 
+    @Test
+    void oneThatHaltsAbortsItsProducerAtTheFirstFailureAndSendsNoMore() throws InterruptedException {
+        try (Appender appender = new Appender(Lane.LIVE, unused -> producer, null, true)) {
+            assertThat(denied(appender, () -> {})).isNotNull();
+            assertThat(producer.closed()).isTrue();
+            assertThat(appender.append("topic", 0, 0, new byte[1])
+                            .handle((saved, failure) ->
+                                    TarnException.from(failure).code())
+                            .join())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(producer.history()).hasSize(1);
+        }
+    }
+
     private ErrorCode denied(Appender appender, Runnable meanwhile) throws InterruptedException {
         producer.clear();
         CompletableFuture<?> append = appender.append("topic", 0, 0, new byte[1]);

@@ -3,6 +3,7 @@ package dev.tarn.cli.load;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.client.WriteSequence;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.InputOptions;
@@ -33,6 +34,18 @@ public final class FileWrite {
     /** Returns the number of rows, all saved. A failure says which were. */
     public static long run(TarnClient client, String name, Path path, InputOptions options, WriteRules rules) {
         Dataset dataset = await(client.admin().describe(name));
+        try (WriteSequence sequence = client.raw(name).sequence()) {
+            return run(client, dataset, sequence, path, options, rules);
+        }
+    }
+
+    private static long run(
+            TarnClient client,
+            Dataset dataset,
+            WriteSequence sequence,
+            Path path,
+            InputOptions options,
+            WriteRules rules) {
         boolean needsInference =
                 dataset.getSchemasCount() == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
@@ -43,7 +56,7 @@ public final class FileWrite {
                 files.requireUnchanged();
             }
             write.schemas.register(client.admin());
-            window = new WriteWindow(client.raw(name), write.schemas);
+            window = new WriteWindow(sequence, write.schemas);
             write.input.read(List.of(window.receiver(write.writes)), bytes -> {});
             return window.finish();
         } catch (TarnException e) {

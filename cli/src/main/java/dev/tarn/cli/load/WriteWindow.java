@@ -1,10 +1,11 @@
 package dev.tarn.cli.load;
 
 import static dev.tarn.client.TarnClient.await;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tarn.client.RawDataset;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
+import dev.tarn.client.WriteSequence;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
 import dev.tarn.input.write.Change;
@@ -27,7 +28,7 @@ final class WriteWindow {
 
     private record Batch(Place first, Place last, int rows, CompletableFuture<WriteResult> result) {}
 
-    private final RawDataset target;
+    private final WriteSequence target;
     private final SchemaPlan schemas;
     private final Queue<Batch> inFlight = new ArrayDeque<>();
     private final List<Write> writes = new ArrayList<>();
@@ -40,7 +41,7 @@ final class WriteWindow {
 
     private @Nullable Place lastInDoubt;
 
-    WriteWindow(RawDataset target, SchemaPlan schemas) {
+    WriteWindow(WriteSequence target, SchemaPlan schemas) {
         this.target = target;
         this.schemas = schemas;
     }
@@ -105,8 +106,9 @@ final class WriteWindow {
         await(target.room());
         settle(false);
         if (!places.isEmpty() && failure == null) {
-            List<Write> batch = List.copyOf(writes);
-            CompletableFuture<WriteResult> result = target.writeAsync(schemas.guard(batch), null);
+            CompletableFuture<WriteResult> result = writes.isEmpty()
+                    ? completedFuture(new WriteResult(WriteResult.Outcome.SAVED, List.of(), null))
+                    : target.writeAsync(schemas.guard(List.copyOf(writes)));
             inFlight.add(new Batch(places.getFirst(), places.getLast(), places.size(), result));
         }
         writes.clear();

@@ -1,0 +1,61 @@
+package dev.tarn.client;
+
+import dev.tarn.log.Log;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Writes that stop at the first failure: none is saved without all the earlier ones of its key. So if they have ids,
+ * sending them all again in a new sequence gives the result of one clean run. It has its own connection to the log,
+ * and is for one thread at a time.
+ */
+public final class WriteSequence implements AutoCloseable {
+    private final String name;
+    private final Writer writer;
+    private final Log log;
+    /** Batches that reached the log. One that is refused on the way stops the count, and so all after it. */
+    private final AtomicLong sent = new AtomicLong();
+
+    private long submitted;
+
+    WriteSequence(String name, Writer writer, Log log) {
+        this.name = name;
+        this.writer = writer;
+        this.log = log;
+    }
+
+    /** As {@link RawDataset#room}. */
+    public CompletableFuture<Void> room() {
+        return writer.room(name);
+    }
+
+    /** @param writes encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */
+    public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes) {
+        long number = submitted++;
+        return writer.write(
+                name, writes.andThen(WriteSequence::notEmpty), () -> sent.compareAndSet(number, number + 1), log);
+    }
+
+    /** An empty batch would pass those that are queued, and miss its turn. */
+    private static List<Write> notEmpty(List<Write> writes) {
+        if (writes.isEmpty()) {
+            throw new TarnException(ErrorCode.INVALID, "A batch of a sequence needs at least one write");
+        }
+        return writes;
+    }
+
+    static TarnException halted() {
+        return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since earlier ones failed");
+    }
+
+    /** Wait for the writes first, or their outcome may be unknown. */
+    @Override
+    public void close() {
+        log.close();
+    }
+}
