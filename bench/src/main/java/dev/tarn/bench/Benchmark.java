@@ -87,7 +87,7 @@ public final class Benchmark {
         String dataset = "bench-" + UUID.randomUUID();
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, clients, servers);
                 FreshnessProbe probe = new FreshnessProbe(cluster, dataset)) {
-            target.create(workload.partitions());
+            target.createFor(workload);
             try {
                 return new Benchmark(workload, target, progress).run(probe);
             } finally {

@@ -18,16 +18,25 @@ public final class Corpus {
 
     private final Workload workload;
     private final byte[] noise;
+    /** Comes before each value. */
+    private final byte[] head;
 
     public Corpus(Workload workload) {
         this.workload = workload;
         noise = new byte[BODY_STARTS + workload.valueBytes().max()];
         new SplittableRandom(workload.seed()).nextBytes(noise);
+        head = workload.byPrefix() ? PrefixRows.head(workload.valueBytes().max()) : new byte[0];
     }
 
     /** Keys from this number on are never written. */
     public int keys() {
         return workload.keys();
+    }
+
+    /** The same as {@link #key}, unless the workload reads by prefix. */
+    public byte[] keyOf(long number) {
+        int items = workload.batchKeys().max();
+        return workload.byPrefix() ? PrefixRows.key(number / items, number % items) : key(number);
     }
 
     public static byte[] key(long number) {
@@ -43,7 +52,8 @@ public final class Corpus {
     public byte[] value(long number, long tag) {
         long hash = hash(number, tag);
         int size = size(hash);
-        return ByteBuffer.allocate(size)
+        return ByteBuffer.allocate(head.length + size)
+                .put(head)
                 .putLong(number)
                 .putLong(tag)
                 .put(noise, bodyStart(hash), size - HEADER_BYTES)
@@ -53,15 +63,16 @@ public final class Corpus {
     /** The value's tag, or 0 if it is no value of that key. */
     long tagOf(long number, byte[] value) {
         ByteBuffer header = ByteBuffer.wrap(value);
-        if (value.length < HEADER_BYTES || header.getLong(0) != number) {
+        int body = head.length + HEADER_BYTES;
+        if (value.length < body
+                || !Arrays.equals(value, 0, head.length, head, 0, head.length)
+                || header.getLong(head.length) != number) {
             return 0;
         }
-        long tag = header.getLong(Long.BYTES);
+        long tag = header.getLong(head.length + Long.BYTES);
         long hash = hash(number, tag);
         int start = bodyStart(hash);
-        return Arrays.equals(value, HEADER_BYTES, value.length, noise, start, start + size(hash) - HEADER_BYTES)
-                ? tag
-                : 0;
+        return Arrays.equals(value, body, value.length, noise, start, start + size(hash) - HEADER_BYTES) ? tag : 0;
     }
 
     private long hash(long number, long tag) {

@@ -1,5 +1,6 @@
 package dev.tarn.bench;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.apache.commons.math3.distribution.ZipfDistribution;
 import org.apache.commons.math3.random.JDKRandomGenerator;
@@ -14,6 +15,8 @@ final class KeyPicker {
     private final Workload workload;
     private final SplittableRandom random;
     private final int[] draws;
+    /** Where a workload reads by prefix, a draw is a prefix. */
+    private final int keysPerDraw;
     /** A hash table without chains: the batch in which a number with each hash was last picked. */
     private final int[] lastBatch;
 
@@ -26,14 +29,20 @@ final class KeyPicker {
         int largestBatch = workload.batchKeys().max();
         lastBatch = new int[Integer.highestOneBit(largestBatch) * 64];
         draws = new int[(int) Math.clamp(expectedPicks, 100.0 * largestBatch, DRAWN_AHEAD)];
-        ZipfDistribution zipf = new ZipfDistribution(
-                new JDKRandomGenerator(random.nextInt()), workload.keys(), Math.max(workload.skew(), 1e-9));
+        keysPerDraw = workload.byPrefix() ? largestBatch : 1;
+        int ranks = workload.keys() / keysPerDraw;
+        ZipfDistribution zipf =
+                new ZipfDistribution(new JDKRandomGenerator(random.nextInt()), ranks, Math.max(workload.skew(), 1e-9));
         for (int i = 0; i < draws.length; i++) {
-            draws[i] = Math.floorMod(zipf.sample() * SCATTER + (int) workload.seed(), workload.keys());
+            draws[i] = Math.floorMod(zipf.sample() * SCATTER + (int) workload.seed(), ranks);
         }
     }
 
     long pick() {
+        return keysPerDraw == 1 ? draw() : draw() * keysPerDraw + random.nextInt(keysPerDraw);
+    }
+
+    private long draw() {
         next = next + 1 == draws.length ? 0 : next + 1;
         return draws[next];
     }
@@ -42,6 +51,11 @@ final class KeyPicker {
     long[] pickBatch() {
         long[] numbers = new long[workload.batchKeys().at(random.nextDouble())];
         next = random.nextInt(draws.length);
+        if (keysPerDraw > 1) {
+            long first = draw() * keysPerDraw;
+            Arrays.setAll(numbers, item -> first + item);
+            return numbers;
+        }
         batch++;
         int picked = 0;
         for (int tries = 0; picked < numbers.length; tries++) {

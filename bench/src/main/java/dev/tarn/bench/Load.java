@@ -194,7 +194,7 @@ public final class Load {
         long[] numbers = picker.pickBatch();
         List<byte[]> keys = new ArrayList<>(numbers.length);
         for (long number : numbers) {
-            keys.add(Corpus.key(number));
+            keys.add(corpus.keyOf(number));
         }
         readsInFlight.incrementAndGet();
         reader.read(keys).whenComplete((answer, failure) -> {
@@ -215,7 +215,7 @@ public final class Load {
     private void write(long number, long dueNanos) {
         Window window = windowAt(dueNanos);
         writesInFlight.incrementAndGet();
-        target.write(Corpus.key(number), corpus.value(number, lastWriteTag.decrementAndGet()))
+        target.write(corpus.keyOf(number), corpus.value(number, lastWriteTag.decrementAndGet()))
                 .whenComplete((saved, failure) -> {
                     if (failure != null) {
                         window.failedWrites.increment();

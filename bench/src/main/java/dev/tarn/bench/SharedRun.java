@@ -31,7 +31,7 @@ public record SharedRun(
     public static PushResult push(Workload workload, ClusterConfig cluster, String region, String dataset) {
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, 0, List.of())) {
             if (!target.exists()) {
-                target.create(workload.partitions());
+                target.createFor(workload);
             }
             return target.push(new Corpus(workload), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
         }

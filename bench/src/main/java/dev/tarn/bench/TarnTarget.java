@@ -70,6 +70,14 @@ public final class TarnTarget implements Target, AutoCloseable {
         }
     }
 
+    void createFor(Workload workload) {
+        if (workload.byPrefix()) {
+            create(PrefixRows.SPEC.toBuilder().setPartitions(workload.partitions()), PrefixRows.SCHEMA);
+        } else {
+            create(workload.partitions());
+        }
+    }
+
     public void create(int partitions) {
         create(DatasetSpec.newBuilder().setPartitions(partitions), null);
     }
@@ -95,14 +103,14 @@ public final class TarnTarget implements Target, AutoCloseable {
     }
 
     public PushResult push(int keys, LongFunction<byte[]> values, boolean compress) {
-        return writePush(keys, values, compress).commit();
+        return writePush(keys, Corpus::key, values, compress).commit();
     }
 
     public Written writePush(Corpus corpus, long tag) {
-        return writePush(corpus.keys(), number -> corpus.value(number, tag), false);
+        return writePush(corpus.keys(), corpus::keyOf, number -> corpus.value(number, tag), false);
     }
 
-    private Written writePush(int keys, LongFunction<byte[]> values, boolean compress) {
+    private Written writePush(int keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values, boolean compress) {
         PushJob job = await(PushJob.begin(client, name, AsOf.NOW, 0));
         if (compress) {
             Sample sample = new Sample();
@@ -111,7 +119,7 @@ public final class TarnTarget implements Target, AutoCloseable {
         }
         List<TaskResult> results = IntStream.range(0, PUSH_TASKS)
                 .parallel()
-                .mapToObj(task -> runTask(job, task, keys, values))
+                .mapToObj(task -> runTask(job, task, keys, keyOf, values))
                 .toList();
         return new Written(job, results);
     }
@@ -122,11 +130,12 @@ public final class TarnTarget implements Target, AutoCloseable {
     }
 
     /** A broker takes one request at a time from each connection, so each task has its own, as Spark's executors do. */
-    private TaskResult runTask(PushJob job, int task, long keys, LongFunction<byte[]> values) {
+    private TaskResult runTask(
+            PushJob job, int task, long keys, LongFunction<byte[]> keyOf, LongFunction<byte[]> values) {
         try (Log log = logs.get()) {
             TaskWriter writer = new TaskWriter(log, job.target(), client.admin().newId(), TASK_BUFFER_BYTES);
             for (long number = task; number < keys; number += PUSH_TASKS) {
-                writer.put(Corpus.key(number), values.apply(number));
+                writer.put(keyOf.apply(number), values.apply(number));
             }
             return await(writer.finish());
         }

@@ -24,6 +24,7 @@ import java.util.Map;
  * What a workload file says.
  *
  * @param partitions 0 leaves the number to the controller
+ * @param byPrefix whether a batch-get reads all keys of one prefix, in a dataset that is placed by it
  * @param skew the exponent of Zipf's law over the keys, for reads and writes alike; 0 is uniform
  * @param absentShare the share of the keys read that were never written
  * @param sessionReads how many batch-gets share a session; 0 is no session
@@ -36,6 +37,7 @@ public record Workload(
         int partitions,
         Spread valueBytes,
         Spread batchKeys,
+        boolean byPrefix,
         double skew,
         double absentShare,
         int sessionReads,
@@ -53,6 +55,7 @@ public record Workload(
     private static final String DEFAULTS = """
             seed = 1
             partitions = 0
+            by_prefix = false
             skew = 0.99
             absent_share = 0.0
             session_reads = 100
@@ -85,6 +88,12 @@ public record Workload(
         require(valueBytes.max() <= Limits.VALUE_BYTES, "value_bytes must be at most " + Limits.VALUE_BYTES);
         require(batchKeys.max() <= Limits.KEYS_PER_REQUEST, "batch_keys must be at most " + Limits.KEYS_PER_REQUEST);
         require(keys >= 2 * batchKeys.max(), "keys must be at least twice the largest batch");
+        require(
+                !byPrefix
+                        || (batchKeys.min() == batchKeys.max()
+                                && valueBytes.min() == valueBytes.max()
+                                && absentShare == 0),
+                "by_prefix takes one number each for batch_keys and value_bytes, and no absent_share");
         require(skew >= 0 && skew <= 2, "skew must be from 0 to 2");
         require(absentShare >= 0 && absentShare <= 1, "absent_share must be from 0 to 1");
         require(readsPerSecond >= 0 && writesPerSecond >= 0, "rates can't be negative");
@@ -131,7 +140,21 @@ public record Workload(
     /** Keys and values, with no traffic. */
     public static Workload ofData(int keys, int valueBytes) {
         return new Workload(
-                1, keys, 0, Spread.exactly(valueBytes), Spread.exactly(1), 0, 0, 0, 0, 0, 0, 1, List.of(), List.of());
+                1,
+                keys,
+                0,
+                Spread.exactly(valueBytes),
+                Spread.exactly(1),
+                false,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                1,
+                List.of(),
+                List.of());
     }
 
     /** The same data and mix, at another rate and for another time, without the events. */

@@ -3,6 +3,7 @@ package dev.tarn.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.protocol.KeyPlacement;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,21 @@ class LoadTest {
         assertThat(new KeyPicker(workload, new SplittableRandom(1), 0).pickBatch())
                 .hasSize(50)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aBatchByPrefixIsOneMembersRowsInOnePartition() {
+        Workload placed = Workload.of(SMALL, "by_prefix = true", "value_bytes = 200", "absent_share = 0.0");
+        Corpus rows = new Corpus(placed);
+        long[] batch = new KeyPicker(placed, new SplittableRandom(1), 0).pickBatch();
+        assertThat(batch).hasSize(50).doesNotHaveDuplicates();
+        assertThat(LongStream.of(batch)
+                        .mapToObj(rows::keyOf)
+                        .map(new KeyPlacement(1000, 1)::partition)
+                        .distinct())
+                .hasSize(1);
+        assertThat(rows.tagOf(batch[0], rows.value(batch[0], 7))).isEqualTo(7);
+        assertThat(rows.tagOf(batch[1], rows.value(batch[0], 7))).isZero();
     }
 
     @Test

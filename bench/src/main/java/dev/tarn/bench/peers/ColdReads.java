@@ -164,6 +164,7 @@ public final class ColdReads {
                 0,
                 VALUE_BYTES,
                 BATCH_KEYS,
+                false,
                 skew,
                 0,
                 100,

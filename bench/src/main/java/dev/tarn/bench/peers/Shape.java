@@ -71,6 +71,7 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
                 0,
                 Spread.exactly(valueBytes),
                 Spread.exactly(batchKeys),
+                false,
                 has(Trait.LESS_SKEW) ? 0.8 : 0.99,
                 0,
                 SESSION_READS,
