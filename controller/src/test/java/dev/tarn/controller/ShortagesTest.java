@@ -46,6 +46,13 @@ class ShortagesTest {
     }
 
     @Test
+    void writesThatOutrunCompactionAreRefusedWithThatCause() {
+        report("east", replica -> replica.setOutgrown(WriteRefusals.COMPACTION));
+        report("west", replica -> replica.setOutgrown(WriteRefusals.COMPACTION));
+        assertThat(refusal()).get().asString().contains("compaction in east, west", "Write more slowly");
+    }
+
+    @Test
     void oneFullServerLosesItsReplicasAndItsRegionStaysHealthy() {
         report("east-s0", replica -> replica.setOutOfRoom(true).setOutgrown("disk"));
         assertThat(States.healthy(cluster.state(), "east")).isTrue();

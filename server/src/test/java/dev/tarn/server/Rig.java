@@ -153,6 +153,16 @@ final class Rig implements AutoCloseable {
         publish();
     }
 
+    /** Adds a dataset that is placed as the first one is, and returns its stream. */
+    Topic addDataset(long id) {
+        await(log.create(Topic.stream(id), 2));
+        Dataset.Builder added = dataset().toBuilder().setId(id);
+        added.getSpecBuilder().setName("d" + id);
+        state.putDatasets("d" + id, added.build());
+        publish();
+        return Topic.stream(id);
+    }
+
     void deleteDataset() {
         state.addRetiredIds(DATASET);
         forgetDataset();

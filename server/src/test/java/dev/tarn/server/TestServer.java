@@ -52,6 +52,7 @@ final class TestServer implements Transport {
     final MemoryConnection log;
     boolean paused;
     boolean cutOff;
+    boolean slowWorkHeld;
     long readP99Micros;
     Resources.Machine machine = Resources.Machine.roomy(1);
 
@@ -72,8 +73,16 @@ final class TestServer implements Transport {
         Catalog catalog = new Catalog();
         Executor work = job -> loop.schedule(1, job);
         Resources.Lane lane = new Resources.Lane(this, work);
-        Resources resources =
-                new Resources(loop, log, lane, lane, work, meters, false, Resources.Sizes.DEFAULT, machine);
+        Resources resources = new Resources(
+                loop,
+                log,
+                lane,
+                lane,
+                rig.loop.pausable(() -> paused || slowWorkHeld),
+                meters,
+                false,
+                Resources.Sizes.DEFAULT,
+                machine);
         process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),
                 new ReadService(catalog, loop, work, meters));

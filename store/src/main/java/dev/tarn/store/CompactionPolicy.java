@@ -41,6 +41,13 @@ record CompactionPolicy(int maxSegmentBytes) {
         return segments.subList(0, end);
     }
 
+    /** What the finished segments hold beyond the size at which compaction starts, and so is sure to be freed. */
+    long surplusBytes(StreamTable table) {
+        List<Segment> segments = table.segments();
+        long openBytes = segments.isEmpty() ? 0 : segments.getLast().file.size();
+        return Math.max(0, table.segmentBytes() - openBytes - 2 * table.liveBytes() - smallBytes());
+    }
+
     /** The neighbouring segments to merge for their garbage, or none. The last is still open, and never among them. */
     List<Segment> choose(StreamTable table, BooleanSupplier shortOfRoom) {
         long liveBytes = table.liveBytes();

@@ -262,9 +262,9 @@ public final class StreamStore implements AutoCloseable {
                 .sum();
     }
 
-    /** About how much of the disk compaction is due to free: what it holds beyond twice its live bytes. Takes no lock. */
+    /** About how much of the disk compaction is due to free. Takes no lock. */
     public long surplusBytes() {
-        return Math.max(0, table.segmentBytes() - 2 * table.liveBytes());
+        return policy.surplusBytes(table);
     }
 
     /** The size of the index, which is off the heap. */

@@ -13,7 +13,6 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +23,7 @@ final class DatasetRules {
     /** Safe in a URL and a file name, and before the colon of a Redis key. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 
+    /** In format 1. From format 2 on all are kept, since a server deletes a dataset's files only on finding its id. */
     private static final int RETIRED_IDS_KEPT = 1024;
 
     private DatasetRules() {}
@@ -195,11 +195,14 @@ final class DatasetRules {
     }
 
     private static void retire(ClusterState.Builder state, long id) {
-        List<Long> ids = new ArrayList<>(state.getRetiredIdsList());
-        if (!ids.contains(id)) {
-            ids.add(id);
-            state.clearRetiredIds()
-                    .addAllRetiredIds(ids.subList(Math.max(0, ids.size() - RETIRED_IDS_KEPT), ids.size()));
+        if (state.getRetiredIdsList().contains(id)) {
+            return;
+        }
+        state.addRetiredIds(id);
+        int count = state.getRetiredIdsCount();
+        if (count > RETIRED_IDS_KEPT && !States.upgraded(state)) {
+            List<Long> latest = List.copyOf(state.getRetiredIdsList().subList(count - RETIRED_IDS_KEPT, count));
+            state.clearRetiredIds().addAllRetiredIds(latest);
         }
     }
 }

@@ -12,6 +12,9 @@ import java.util.TreeMap;
 
 /** Says when a dataset takes no writes. A saved write is never skipped, so what can't be kept is refused before. */
 public final class WriteRefusals {
+    /** What a dataset has outgrown when it is overwritten faster than its servers free the old values. */
+    public static final String COMPACTION = "compaction";
+
     private WriteRefusals() {}
 
     /** Why the dataset of that name takes no writes in this state, if it doesn't. */
@@ -49,11 +52,13 @@ public final class WriteRefusals {
         if (2 * outgrown.size() <= alive) {
             return Optional.empty();
         }
+        String cure = outgrown.values().stream().allMatch(COMPACTION::equals)
+                ? ", as they overwrite values faster than the old ones can be freed. Write more slowly, or add servers"
+                : ". Add servers, or push a new version so that the stream can be trimmed";
         return refuse(
                 ErrorCode.CONFLICT,
                 name,
-                "its streamed writes have outgrown the servers' " + describe(outgrown)
-                        + ". Add servers, or push a new version so that the stream can be trimmed");
+                "its streamed writes have outgrown the servers' " + describe(outgrown) + cure);
     }
 
     private static String describe(Map<String, String> outgrown) {

@@ -14,6 +14,7 @@ import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Decision;
+import dev.tarn.proto.Found;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.PartitionManifest;
@@ -68,6 +69,18 @@ class ControlFoldTest {
         run(command().setSetReplicas(Limits.REPLICAS));
         assertThatThrownBy(() -> run(command().setSetReplicas(replicas))).hasMessageContaining("3 to 21 replicas");
         assertThat(States.replicas(dataset().getSpec())).isEqualTo(Limits.REPLICAS);
+    }
+
+    @Test
+    void aDeletionStaysOnRecordHoweverManyFollow() {
+        fold(ControlFold.record(Found.newBuilder().setLogId(1).build()));
+        for (long id = 100; id < 3_000; id++) {
+            Command.Builder create = create("passing", id);
+            run(create);
+            run(create.setDeleteDataset(NOTHING));
+        }
+        assertThat(state.getDatasetsMap()).containsOnlyKeys("people");
+        assertThat(state.getRetiredIdsList()).hasSize(2_900).startsWith(100L);
     }
 
     @Test

@@ -138,10 +138,12 @@ final class HostedDeltas {
             open = with(open, pushId, deltas);
         } else {
             // A first step is free, so that a store which is up to date opens on a full disk too.
-            replica.host().room().takeForStream(resources.sizes().bulkChunk());
+            replica.host()
+                    .room()
+                    .takeForStream(replica.id().datasetId(), resources.sizes().bulkChunk());
         }
         if (grownBytes > 0) {
-            replica.host().room().takeForStream(grownBytes);
+            replica.host().room().takeForStream(replica.id().datasetId(), grownBytes);
         }
         long bytesBefore = deltas.store().diskBytes();
         deltas.catchUp(Long.MAX_VALUE, dataset);

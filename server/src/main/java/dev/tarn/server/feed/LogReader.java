@@ -167,7 +167,7 @@ final class LogReader {
         boolean schemasCurrent = view != null && view.controlFreshAsOfMs(view.currentVersion()) > batch.savedByMs();
         RecordScreen screen = replica.screen();
         Supplier<StreamWriter.Written> job = () -> {
-            host.room().takeForStream(batch.bytes());
+            host.room().takeForStream(replica.id().datasetId(), batch.bytes());
             StreamWriter.Written written = replica.writer().write(batch.records(), screen, schemasCurrent);
             Pause.forReads();
             return written;

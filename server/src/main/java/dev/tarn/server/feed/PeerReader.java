@@ -101,7 +101,9 @@ final class PeerReader {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }
         return replica.jobs().change(activity, lane.work(), () -> {
-            host.room().takeForStream(answer.feed().getChunk().size());
+            host.room()
+                    .takeForStream(
+                            replica.id().datasetId(), answer.feed().getChunk().size());
             return new Step(answer, replica.writer().write(parse(answer)));
         });
     }

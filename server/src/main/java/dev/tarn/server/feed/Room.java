@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.WriteRefusals;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +16,9 @@ import java.util.function.LongSupplier;
  * than four times what is left, and its writes are refused. One dataset alone thus gets four fifths of the room, and
  * there is always some left for the others. Switches share their buffers by the same rule, a dynamic threshold.
  *
+ * <p>Garbage that compaction is due to free is no growth, but a dataset's may be no larger than what is left. Past that
+ * its own stream waits, and once it has had to for some seconds its writes are refused too.
+ *
  * <p>Any thread may take room. The other methods run on the loop.
  */
 public final class Room {
@@ -25,6 +29,9 @@ public final class Room {
     private static final int RECOVERED_FACTOR = 3;
 
     private static final long STALLED_FOR_MS = 3_000;
+
+    /** The log absorbs a shorter burst of overwrites, well within the promise of freshness. */
+    private static final long OUTRUN_AFTER_MS = 5_000;
 
     private final ServerDisk disk;
     private final LongSupplier clockMs;
@@ -37,6 +44,7 @@ public final class Room {
     private volatile long streamsStalledUntilMs = Long.MIN_VALUE;
     private volatile long basesStalledUntilMs = Long.MIN_VALUE;
     private volatile boolean memoryExhausted;
+    private volatile Map<Long, Garbage> garbage = Map.of();
     private Map<Long, String> outgrown = Map.of();
 
     /**
@@ -67,8 +75,14 @@ public final class Room {
         spareBytes.set(freeBytes - reserveBytes);
     }
 
-    /** Throws UNAVAILABLE if there is too little. */
-    void takeForStream(long bytes) {
+    /** Throws UNAVAILABLE if there is too little, or the dataset has too much garbage. */
+    void takeForStream(long datasetId, long bytes) {
+        Garbage own = garbage.get(datasetId);
+        long spare = spareBytes.get();
+        if (own != null && spare >= bytes && !own.admit(bytes, spare, clockMs.getAsLong())) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "The dataset is overwritten faster than compaction frees the disk");
+        }
         boolean exhausted = memoryExhausted;
         if (exhausted || !take(bytes, 0)) {
             streamsStalledUntilMs = clockMs.getAsLong() + STALLED_FOR_MS;
@@ -104,20 +118,27 @@ public final class Room {
         long spareDisk = spareBytes.get()
                 + uses.values().stream().mapToLong(Use::surplusBytes).sum();
         Map<Long, String> verdicts = new HashMap<>();
+        Map<Long, Garbage> measured = new HashMap<>();
         uses.forEach((dataset, use) -> {
+            Garbage own = garbage.getOrDefault(dataset, new Garbage());
+            own.measured(use.surplusBytes());
+            measured.put(dataset, own);
             int factor = outgrown.containsKey(dataset) ? RECOVERED_FACTOR : OUTGROWN_FACTOR;
             if ((use.diskBytes() - use.surplusBytes()) / factor > spareDisk) {
                 verdicts.put(dataset, "disk");
             } else if (use.memoryBytes() / factor > spareMemory) {
                 verdicts.put(dataset, "memory");
+            } else if (own.outrunsCompaction(clockMs.getAsLong())) {
+                verdicts.put(dataset, WriteRefusals.COMPACTION);
             }
         });
+        garbage = measured;
         outgrown = verdicts;
         // An index grows by doubling, so the budget may be passed by writes that were saved before any was refused.
         memoryExhausted = spareMemory < -memoryBytes / 2;
     }
 
-    /** "disk", "memory" or nothing. */
+    /** "disk", "memory", "compaction" or nothing. */
     String outgrown(long datasetId) {
         return outgrown.getOrDefault(datasetId, "");
     }
@@ -132,5 +153,37 @@ public final class Room {
 
     public long freeBytes() {
         return freeBytes;
+    }
+
+    /** One dataset's surplus, and for how long its stream has been waiting for that to shrink. */
+    private static final class Garbage {
+        private long surplusBytes;
+
+        /** Any of what has been stored since the surplus was measured may have added to it. */
+        private long storedBytes;
+
+        private long waitingSinceMs;
+        private long waitingUntilMs = Long.MIN_VALUE;
+
+        synchronized void measured(long bytes) {
+            surplusBytes = bytes;
+            storedBytes = 0;
+        }
+
+        synchronized boolean admit(long bytes, long spare, long nowMs) {
+            if (surplusBytes + storedBytes <= spare) {
+                storedBytes += bytes;
+                return true;
+            }
+            if (surplusBytes > 0) {
+                waitingSinceMs = nowMs < waitingUntilMs ? waitingSinceMs : nowMs;
+                waitingUntilMs = nowMs + STALLED_FOR_MS;
+            }
+            return false;
+        }
+
+        synchronized boolean outrunsCompaction(long nowMs) {
+            return nowMs < waitingUntilMs && waitingUntilMs - STALLED_FOR_MS - waitingSinceMs >= OUTRUN_AFTER_MS;
+        }
     }
 }
