@@ -29,8 +29,10 @@ wrong though it is right now. A span is forgotten if the time was never correcte
 ## Cuts
 
 `now` used to ask each leader for its end, and a deposed leader can answer too low, which replays writes. It now appends a
-heartbeat to each partition. A partition that saves nothing for 8 s falls back on the question, so that one stalled partition
-doesn't stop pushes. `tarn cut` is the same append, made by the client. Its text holds the offsets themselves: an id in the
+heartbeat to each partition. At first a partition that saved nothing for 8 s fell back on the question, on the theory that it
+then had no newer leader. It may have one that this controller can't reach. The question now names the leader's epoch, from
+metadata that lists the push's own new topic and so can't be older than the push. Resolving a stalled partition's cut later
+would have put unknown cuts into the fold, and no replica could serve the version before then anyway. `tarn cut` is the same append, made by the client. Its text holds the offsets themselves: an id in the
 control state would be shorter, but would need a controller, and a rule for forgetting it.
 
 One flipped bit in a time index dropped 235 of 400 writes. A binary search over the records needs no index, but takes some 30

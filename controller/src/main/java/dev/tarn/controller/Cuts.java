@@ -3,8 +3,6 @@ package dev.tarn.controller;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tarn.log.ClockReading;
-import dev.tarn.log.Log;
-import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
@@ -23,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns what a push says of its data's age into a cut and an as-of time. The time is the log's, never this machine's. */
 final class Cuts {
@@ -30,9 +29,6 @@ final class Cuts {
     private static final long SLACK_MS = 1_000;
 
     private static final long FUTURE_SLACK_MS = 120_000;
-
-    /** Outlasts a failover of the log. */
-    private static final long MARK_TIMEOUT_MS = 8_000;
 
     // Each appends to every partition, and a search by time takes a thread and a consumer.
     private static final int AT_ONCE = 16;
@@ -48,9 +44,14 @@ final class Cuts {
      * The stream as a push finds it.
      *
      * @param dataset as of a moment after the push asked
-     * @param clocks those of the brokers that stamped a record just now
+     * @param controlClock that of the control log's broker
      */
-    private record Survey(Dataset dataset, List<Long> ends, List<ClockReading> clocks) {}
+    private record Survey(Dataset dataset, StreamEnds ends, ClockReading controlClock) {
+        List<ClockReading> clocks() {
+            return Stream.concat(Stream.of(controlClock), ends.clocks().stream())
+                    .toList();
+        }
+    }
 
     Cuts(ClusterConfig cluster, Controller.Environment world, ControlLog control) {
         this.cluster = cluster;
@@ -78,7 +79,7 @@ final class Cuts {
                                         survey,
                                         begin,
                                         askedMs
-                                                + ClockReading.median(survey.clocks)
+                                                + ClockReading.median(survey.clocks())
                                                         .offsetMs())
                                 .thenCompose(resolved -> withIdWindow(survey.dataset, resolved)),
                         loop);
@@ -89,12 +90,14 @@ final class Cuts {
             return CompletableFuture.completedFuture(taken(survey, begin, nowMs));
         }
         if (begin.hasNow() || (!begin.hasTimeMs() && !survey.dataset.getSpec().hasRewindMs())) {
-            return CompletableFuture.completedFuture(with(begin, survey.ends, nowMs));
+            return survey.ends
+                    .prove(survey.ends.unproven(_ -> survey.dataset.getStreamed()), begin)
+                    .thenApply(_ -> with(begin, survey.ends.offsets(), nowMs));
         }
         long timeMs = begin.hasTimeMs()
                 ? begin.getTimeMs()
                 : Math.max(0, nowMs - survey.dataset.getSpec().getRewindMs());
-        return offsetsAt(survey, timeMs, nowMs).thenApply(cut -> with(begin, cut, timeMs));
+        return offsetsAt(survey, begin, timeMs, nowMs).thenApply(cut -> with(begin, cut, timeMs));
     }
 
     /** A repeat just after the cut is known only by its first copy. Where that is in doubt, all is kept. */
@@ -108,7 +111,7 @@ final class Cuts {
         // A time that is still to come cuts the stream at its end.
         long fromMs = cutMs - Limits.ID_WINDOW_MS - FUTURE_SLACK_MS - 2 * SLACK_MS;
         return world.admin()
-                .offsetsAt(Topic.stream(dataset.getId()), begin.getCutCount(), fromMs)
+                .offsetsAt(Topic.stream(dataset.getId()), begin.getCutList(), fromMs)
                 .exceptionally(_ -> dataset.getTrimList())
                 .thenApply(offsets -> resolved.addAllKeepFrom(offsets).build());
     }
@@ -124,51 +127,31 @@ final class Cuts {
     /** The ends are read first: if the dataset turns out never to have been streamed to, no write lies below them. */
     private CompletableFuture<Survey> survey(Dataset known) {
         return world.admin()
-                .endOffsets(Topic.stream(known.getId()), known.getSpec().getPartitions())
+                .knownEnds(Topic.stream(known.getId()), known.getSpec().getPartitions())
                 .thenComposeAsync(
                         ends -> control.readClock().thenComposeAsync(clock -> survey(known, ends, clock), loop), loop);
     }
 
-    private CompletableFuture<Survey> survey(Dataset known, List<Long> ends, ClockReading clock) {
+    private CompletableFuture<Survey> survey(Dataset known, List<Long> reported, ClockReading clock) {
         Dataset dataset = States.requireDataset(control.state(), known.getSpec().getName(), known.getId());
-        if (!dataset.getStreamed()) {
-            return CompletableFuture.completedFuture(new Survey(dataset, ends, List.of(clock)));
-        }
-        // A partition that saves nothing for this long has no newer leader, and its end stands.
-        List<Long> marked = new ArrayList<>(ends);
-        List<ClockReading> clocks = new ArrayList<>(List.of(clock));
-        CompletableFuture<Survey> survey = new CompletableFuture<>();
-        Runnable finish = () -> survey.complete(new Survey(dataset, List.copyOf(marked), List.copyOf(clocks)));
-        long sentMs = loop.nowMs();
-        List<CompletableFuture<Log.Saved>> marks = StreamMarks.append(world.log(), dataset, ends.size());
-        Loop.Timer timer = loop.schedule(MARK_TIMEOUT_MS, finish);
-        StreamMarks.all(IntStream.range(0, ends.size())
-                        .mapToObj(partition -> marks.get(partition)
-                                .thenAcceptAsync(
-                                        mark -> {
-                                            marked.set(partition, mark.offset());
-                                            clocks.add(ClockReading.of(mark.appendTimeMs(), sentMs, loop.nowMs()));
-                                        },
-                                        loop))
-                        .toList())
-                .thenRunAsync(
-                        () -> {
-                            timer.cancel();
-                            finish.run();
-                        },
-                        loop);
-        return survey;
+        Survey survey = new Survey(dataset, new StreamEnds(world, dataset, reported), clock);
+        return dataset.getStreamed()
+                ? survey.ends.mark().thenApply(_ -> survey)
+                : CompletableFuture.completedFuture(survey);
     }
 
     /** Offsets alone say whether such a cut is older than the current version's. Its time is only for people. */
     private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
         List<Long> cut = begin.getCutList();
         Version current = States.newestVersion(survey.dataset);
-        if (cut.size() != survey.ends.size() || (survey.dataset.getStreamed() && exceeds(cut, survey.ends))) {
+        List<Long> ends = survey.ends.offsets();
+        if (cut.size() != ends.size()
+                || IntStream.range(0, ends.size())
+                        .anyMatch(i -> survey.ends.isProven(i) && begin.getCut(i) > ends.get(i))) {
             throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
         }
         if (!survey.dataset.getStreamed()) {
-            cut = survey.ends;
+            cut = ends;
         }
         if (exceeds(current.getCutList(), begin.getCutList())) {
             throw new TarnException(
@@ -183,23 +166,40 @@ final class Cuts {
         return IntStream.range(0, offsets.size()).anyMatch(partition -> offsets.get(partition) > limits.get(partition));
     }
 
-    private CompletableFuture<List<Long>> offsetsAt(Survey survey, long timeMs, long nowMs) {
+    private CompletableFuture<List<Long>> offsetsAt(Survey survey, BeginPush begin, long timeMs, long nowMs) {
         if (!survey.dataset.getStreamed()) {
             checkPast(timeMs, nowMs);
-            return CompletableFuture.completedFuture(survey.ends);
+            return CompletableFuture.completedFuture(survey.ends.offsets());
         }
         checkAgreement(survey, timeMs);
-        CompletableFuture<List<Long>> offsets = world.admin()
-                .offsetsAt(Topic.stream(survey.dataset.getId()), survey.ends.size(), timeMs - SLACK_MS)
+        CompletableFuture<List<Long>> offsets = search(survey, timeMs);
+        return world.clockDoubts()
+                .ask()
+                .thenCompose(doubts -> {
+                    doubts.forEach(doubt -> checkOutside(doubt, timeMs));
+                    checkPast(timeMs, nowMs);
+                    return offsets;
+                })
+                .thenComposeAsync(
+                        found -> {
+                            // A record that was found proves the cut, whoever leads. An end needs proof of its own.
+                            List<Long> ends = survey.ends.offsets();
+                            List<Integer> open =
+                                    survey.ends.unproven(i -> found.get(i).equals(ends.get(i)));
+                            return open.isEmpty()
+                                    ? offsets
+                                    : survey.ends.prove(open, begin).thenCompose(_ -> search(survey, timeMs));
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<List<Long>> search(Survey survey, long timeMs) {
+        return world.admin()
+                .offsetsAt(Topic.stream(survey.dataset.getId()), survey.ends.offsets(), timeMs - SLACK_MS)
                 .exceptionally(failure -> {
                     TarnException cause = TarnException.from(failure);
                     throw cause.code() == ErrorCode.CONFLICT ? inDoubt(timeMs, cause.getMessage()) : cause;
                 });
-        return world.clockDoubts().ask().thenCompose(doubts -> {
-            doubts.forEach(doubt -> checkOutside(doubt, timeMs));
-            checkPast(timeMs, nowMs);
-            return offsets;
-        });
     }
 
     private static void checkPast(long timeMs, long nowMs) {
@@ -212,8 +212,9 @@ final class Cuts {
     }
 
     private void checkAgreement(Survey survey, long timeMs) {
-        List<ClockReading> clocks = new ArrayList<>(survey.clocks);
-        if (cluster.kafka() != null && survey.ends.size() < cluster.regions().size()) {
+        List<ClockReading> clocks = new ArrayList<>(survey.clocks());
+        if (cluster.kafka() != null
+                && survey.ends.clocks().size() < cluster.regions().size()) {
             // One broker may have stamped all of them, and nothing else watches its clock.
             long beforeMs = loop.nowMs();
             clocks.add(ClockReading.of(world.wallClock().millis(), beforeMs, loop.nowMs()));

@@ -109,6 +109,29 @@ class CutsTest {
     }
 
     @Test
+    void aDeposedLeadersEndIsNeverACut() {
+        long firstMs = cluster.wallMs();
+        long first = write();
+        long secondMs = cluster.wallMs();
+        long second = write();
+        cluster.log.depose(Topic.stream(FakeCluster.DATASET_ID), 0, second);
+        assertThatThrownBy(() -> begin(now())).hasMessageContainingAll("no cut", "partitions [0]");
+        assertThatThrownBy(() -> begin(at(secondMs + 5_000))).hasMessageContainingAll("no cut", "partitions [0]");
+        assertThat(begin(at(firstMs)).getCut(0)).isEqualTo(first);
+        List<Long> taken = List.of(second + 1, 0L, 0L);
+        assertThat(begin(at(secondMs).setTaken(true).addAllCut(taken)).getCutList())
+                .isEqualTo(taken);
+    }
+
+    @Test
+    void aLastCopyThatLeadsProvesItsEnd() {
+        long last = write();
+        cluster.log.stall(Topic.stream(FakeCluster.DATASET_ID), 0);
+        assertThat(begin(at(cluster.wallMs())).getCut(0)).isEqualTo(last + 1);
+        assertThat(begin(now()).getCut(0)).isEqualTo(last + 1);
+    }
+
+    @Test
     void aControllerTakesOnlyAFewCutsAtOnce() {
         List<CompletableFuture<Reply>> replies = LongStream.rangeClosed(101, 110)
                 .mapToObj(id -> cluster.send("east-c0", FakeCluster.command().setBeginPush(now().setPushId(id))))

@@ -9,11 +9,9 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +23,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.KafkaFuture;
@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Manages the log's topics. It connects at first use. A call that fails with UNAVAILABLE may have taken effect. */
 public final class KafkaLogAdmin implements LogAdmin {
+    private static final int SOON_MS = 1_500;
+
     private final ClusterConfig cluster;
     private final KafkaLayout layout;
     private final KafkaClients clients;
@@ -152,30 +154,47 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     @Override
-    public CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
-        // Negative times have special meanings in Kafka's protocol.
-        OffsetSpec time = OffsetSpec.forTimestamp(Math.max(0, timeMs));
+    public CompletableFuture<List<Long>> knownEnds(Topic topic, int partitions) {
+        return knownOffsets(topic, partitions, OffsetSpec.latest());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> currentEnds(Topic topic, List<Integer> partitions, Topic newer) {
+        return new CurrentEnds(clients, layout.name(topic), layout.name(newer)).find(partitions);
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> offsetsAt(Topic topic, List<Long> ends, long timeMs) {
         KafkaTimeSearch search = new KafkaTimeSearch(clients, layout.name(topic), timeMs);
-        CompletableFuture<List<Long>> starts = startOffsets(topic, partitions);
-        // The search needs no guess, and a damaged index may give none.
+        // Negative times have special meanings in Kafka's protocol. The search needs no guess.
         CompletableFuture<List<Long>> guesses =
-                offsets(topic, partitions, time).exceptionally(failure -> Collections.nCopies(partitions, -1L));
-        return endOffsets(topic, partitions)
-                .thenCompose(ends ->
-                        starts.thenCompose(first -> guesses.thenCompose(guessed -> search.run(first, ends, guessed))));
+                knownOffsets(topic, ends.size(), OffsetSpec.forTimestamp(Math.max(0, timeMs)));
+        return startOffsets(topic, ends.size())
+                .thenCompose(starts -> guesses.thenCompose(guessed -> search.run(starts, ends, guessed)));
     }
 
     private CompletableFuture<List<Long>> offsets(Topic topic, int count, OffsetSpec spec) {
+        return run(kafka -> StreamMarks.all(listOffsets(kafka, topic, count, spec, new ListOffsetsOptions())));
+    }
+
+    private CompletableFuture<List<Long>> knownOffsets(Topic topic, int count, OffsetSpec spec) {
+        ListOffsetsOptions soon = new ListOffsetsOptions().timeoutMs(SOON_MS);
+        return run(kafka -> StreamMarks.all(listOffsets(kafka, topic, count, spec, soon).stream()
+                .map(offset -> offset.exceptionally(failure -> -1L))
+                .toList()));
+    }
+
+    private List<CompletableFuture<Long>> listOffsets(
+            Admin kafka, Topic topic, int count, OffsetSpec spec, ListOffsetsOptions options) {
         String name = layout.name(topic);
         List<TopicPartition> partitions = IntStream.range(0, count)
                 .mapToObj(partition -> new TopicPartition(name, partition))
                 .toList();
-        return call(kafka -> kafka.listOffsets(Maps.toMap(partitions, unused -> spec))
-                        .all())
-                .thenApply(found -> partitions.stream()
-                        .map(partition ->
-                                Objects.requireNonNull(found.get(partition)).offset())
-                        .toList());
+        ListOffsetsResult result = kafka.listOffsets(Maps.toMap(partitions, unused -> spec), options);
+        return partitions.stream()
+                .map(partition ->
+                        KafkaTopics.future(result.partitionResult(partition)).thenApply(found -> found.offset()))
+                .toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import com.google.common.primitives.Longs;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
@@ -19,19 +20,21 @@ record KafkaTimeSearch(KafkaClients clients, String topic, long timeMs) {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-    /** @param guesses the time index's answers, which are negative where it found no record */
+    /** @param guesses the time index's answers: saved records, which may lie past the ends, or negative for none */
     CompletableFuture<List<Long>> run(List<Long> starts, List<Long> ends, List<Long> guesses) {
+        List<Long> limits = IntStream.range(0, ends.size())
+                .mapToObj(i -> Longs.max(starts.get(i), ends.get(i), guesses.get(i) + 1))
+                .toList();
         List<TimeSearch> searches = IntStream.range(0, ends.size())
                 .mapToObj(i -> new TimeSearch(
-                        i,
-                        timeMs,
-                        starts.get(i),
-                        ends.get(i),
-                        guesses.get(i) < 0 ? ends.get(i) : Math.min(ends.get(i), guesses.get(i))))
+                        i, timeMs, starts.get(i), limits.get(i), guesses.get(i) < 0 ? limits.get(i) : guesses.get(i)))
                 .toList();
         return CompletableFuture.supplyAsync(
-                () -> search(searches),
-                task -> Threads.daemon("tarn-log-search", task).start());
+                        () -> search(searches),
+                        task -> Threads.daemon("tarn-log-search", task).start())
+                .thenApply(found -> IntStream.range(0, ends.size())
+                        .mapToObj(i -> found.get(i) < limits.get(i) ? found.get(i) : ends.get(i))
+                        .toList());
     }
 
     private List<Long> search(List<TimeSearch> searches) {

@@ -51,11 +51,27 @@ public interface LogAdmin extends AutoCloseable {
     /** Never past the last saved record. A deposed broker may answer too low. */
     CompletableFuture<List<Long>> endOffsets(Topic topic, int partitions);
 
+    /** As {@link #endOffsets}, with -1 for each partition that doesn't answer soon. */
+    default CompletableFuture<List<Long>> knownEnds(Topic topic, int partitions) {
+        return endOffsets(topic, partitions);
+    }
+
     /**
-     * The first record appended at or after a time, or the end as it was before the search. Fails with CONFLICT if the
+     * The ends of these partitions, past every record that was saved before the topic {@code newer} was made. It works
+     * with a single copy, which can save nothing, if that copy knows which of its records are saved.
+     */
+    CompletableFuture<List<Long>> currentEnds(Topic topic, List<Integer> partitions, Topic newer);
+
+    /**
+     * The first record appended at or after a time, or the given end if none is found. Fails with CONFLICT if the
      * records' times are seen to be out of order there.
      */
-    CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs);
+    CompletableFuture<List<Long>> offsetsAt(Topic topic, List<Long> ends, long timeMs);
+
+    /** The same, but a deposed broker may answer too low. */
+    default CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
+        return endOffsets(topic, partitions).thenCompose(ends -> offsetsAt(topic, ends, timeMs));
+    }
 
     /** Deletes the records below the offsets. */
     CompletableFuture<Void> trim(Topic topic, List<Long> offsets);

@@ -101,8 +101,13 @@ final class LogLink implements Log, LogAdmin {
     }
 
     @Override
-    public CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
-        return administer(() -> log.memory().offsetsAt(topic, partitions, timeMs));
+    public CompletableFuture<List<Long>> currentEnds(Topic topic, List<Integer> partitions, Topic newer) {
+        return administer(() -> log.memory().currentEnds(topic, partitions, newer));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> offsetsAt(Topic topic, List<Long> ends, long timeMs) {
+        return administer(() -> log.memory().offsetsAt(topic, ends, timeMs));
     }
 
     @Override

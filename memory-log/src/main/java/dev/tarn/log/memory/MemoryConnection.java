@@ -101,12 +101,29 @@ public final class MemoryConnection implements Log, LogAdmin {
 
     @Override
     public CompletableFuture<List<Long>> endOffsets(Topic topic, int partitions) {
-        return offsets(topic, partitions, MemoryPartition::end);
+        return offsets(topic, partitions, MemoryPartition::reportedEnd);
     }
 
     @Override
-    public CompletableFuture<List<Long>> offsetsAt(Topic topic, int partitions, long timeMs) {
-        return offsets(topic, partitions, partition -> partition.offsetAt(timeMs));
+    public CompletableFuture<List<Long>> currentEnds(Topic topic, List<Integer> partitions, Topic newer) {
+        return request(
+                ErrorCode.UNAVAILABLE,
+                () -> partitions.stream()
+                        .map(partition -> log.partition(topic, partition).currentEnd())
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> offsetsAt(Topic topic, List<Long> ends, long timeMs) {
+        return request(
+                ErrorCode.UNAVAILABLE,
+                () -> IntStream.range(0, ends.size())
+                        .mapToObj(index -> {
+                            MemoryPartition partition = log.partition(topic, index);
+                            long found = partition.offsetAt(timeMs);
+                            return found < partition.reportedEnd() ? found : ends.get(index);
+                        })
+                        .toList());
     }
 
     @Override

@@ -51,6 +51,17 @@ public final class MemoryLog {
         });
     }
 
+    /** From now on the partition saves nothing, and its one copy leads. */
+    public void stall(Topic topic, int partition) {
+        loop.execute(() -> partition(topic, partition).stalled = true);
+    }
+
+    /** From now on the only broker that answers for the partition is a deposed one, whose copy ends there. */
+    public void depose(Topic topic, int partition, long end) {
+        stall(topic, partition);
+        loop.execute(() -> partition(topic, partition).deposedEnd = end);
+    }
+
     /** What the brokers report. It limits nothing. */
     public void setDisks(List<BrokerDisk> disks) {
         this.disks = disks;
@@ -100,6 +111,9 @@ public final class MemoryLog {
     long append(Topic topic, int partition, byte[] value) {
         if (topic.identity() != 0 && has(topic, partition) && stored(topic).identity != topic.identity()) {
             throw new TarnException(ErrorCode.CORRUPT, "Another topic has taken the name of " + topic);
+        }
+        if (partition(topic, partition).stalled) {
+            throw new TarnException(ErrorCode.OUTCOME_UNKNOWN, "The partition has too few copies");
         }
         long offset = partition(topic, partition).append(value, wallClockMs.getAsLong());
         wakeReaders();

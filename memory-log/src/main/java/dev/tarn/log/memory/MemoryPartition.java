@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The records of one partition, from its start offset on. */
 final class MemoryPartition {
+    boolean stalled;
+    long deposedEnd = Long.MAX_VALUE;
     private static final int RECORDS_PER_READ = 64;
 
     private final List<LogRecord> records = new ArrayList<>();
@@ -62,5 +64,16 @@ final class MemoryPartition {
 
     private int index(long offset) {
         return (int) Math.max(0, Math.min(offset - start, records.size()));
+    }
+
+    long reportedEnd() {
+        return Math.min(end(), deposedEnd);
+    }
+
+    long currentEnd() {
+        if (deposedEnd != Long.MAX_VALUE) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The partition's leader doesn't answer");
+        }
+        return end();
     }
 }
