@@ -31,6 +31,7 @@
     <module>log-faults</module>
     <module>store</module>
     <module>server</module>
+    <module>embedded</module>
     <module>controller</module>
     <module>status</module>
     <module>gateway</module>

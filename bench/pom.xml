@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tarn</groupId>
+      <artifactId>tarn-embedded</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tarn</groupId>
       <artifactId>tarn-local</artifactId>
       <version>${project.version}</version>
     </dependency>

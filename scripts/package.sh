@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes a release in dist/: the archive, and a Maven repository with the client and the Spark source.
+# Makes a release in dist/: the archive, and a Maven repository with the client, the embedded reader and the Spark source.
 # Needs JAVA_HOME set to a JDK 25. No jar is installed in the local Maven repository.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -18,7 +18,7 @@ tar -czf "dist/$name.tar.gz" -C dist "$name"
 rm -r "dist/${name:?}"
 
 # Modules that only their tests need are built too, and then left out.
-mvn --quiet --batch-mode --projects client,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
+mvn --quiet --batch-mode --projects client,embedded,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
   "-DaltDeploymentRepository=release::file:$PWD/dist/maven" source:jar-no-fork deploy
 rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}
 echo "Made dist/$name.tar.gz and dist/maven"

@@ -23,11 +23,17 @@ class ArchitectureTest {
 
     /** The code that the simulation runs, and must be able to repeat from a seed. */
     private static final String[] PROTOCOL_LOGIC = {
-        "dev.tarn.protocol..", "dev.tarn.controller..", "dev.tarn.server..", "dev.tarn.client..", "dev.tarn.push.."
+        "dev.tarn.protocol..",
+        "dev.tarn.controller..",
+        "dev.tarn.server..",
+        "dev.tarn.client..",
+        "dev.tarn.push..",
+        "dev.tarn.embedded.."
     };
 
     /** The classes that give that logic its real clock, threads and sockets. */
-    private static final Pattern WIRING = Pattern.compile(".*\\.(\\w+Node|TarnClient|ReadService|LoneCore)(\\$.*)?");
+    private static final Pattern WIRING =
+            Pattern.compile(".*\\.(\\w+Node|Threads|EmbeddedReader|TarnClient|ReadService|LoneCore)(\\$.*)?");
 
     private static final Pattern NONDETERMINISTIC = Pattern.compile(String.join(
             "|",
@@ -53,6 +59,7 @@ class ArchitectureTest {
             controller | protocol net log records
             server     | protocol net log records store
             client     | protocol net log records
+            embedded   | protocol net records store server client
             push       | protocol log records client
             input      | protocol records log client push
             status     | protocol security client

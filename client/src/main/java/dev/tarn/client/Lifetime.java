@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Fails whatever is waiting when the client closes, since its timers then never fire. */
 @SuppressWarnings("UndefinedEquals") // Futures are meant to be compared by identity.
-final class Lifetime {
+public final class Lifetime {
     private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
     private volatile boolean closed;
 
@@ -21,7 +21,7 @@ final class Lifetime {
         return new TarnException(ErrorCode.UNAVAILABLE, "The client is closed");
     }
 
-    <T> CompletableFuture<T> bound(CompletableFuture<T> future) {
+    public <T> CompletableFuture<T> bound(CompletableFuture<T> future) {
         synchronized (waiting) {
             waiting.add(future);
         }
@@ -36,7 +36,7 @@ final class Lifetime {
         return future;
     }
 
-    void close() {
+    public void close() {
         closed = true;
         List<CompletableFuture<?>> futures;
         synchronized (waiting) {

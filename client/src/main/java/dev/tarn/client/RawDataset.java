@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RawDataset {
     private final String name;
-    private final Reader reader;
+    private final ReadSource reader;
     private final Writer writer;
 
-    RawDataset(String name, Reader reader, Writer writer) {
+    RawDataset(String name, ReadSource reader, Writer writer) {
         this.name = name;
         this.reader = reader;
         this.writer = writer;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Starts and finishes batch-gets. A read that goes well is sent from its caller's thread and completed on a network
  * thread. It has no timer of its own: one sweep looks at all recent reads, and most have ended by then.
  */
-final class Reader {
+final class Reader implements ReadSource {
     private static final long SWEEP_MS = 2;
 
     final Loop loop;
@@ -58,7 +58,8 @@ final class Reader {
         keyHasher = Hashing.komihash5_0(salt);
     }
 
-    CompletableFuture<ReadResult<byte[]>> read(
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
         long deadlineMs = loop.nowMs() + options.timeout().toMillis();
         ReadCache cache = view instanceof View.Score ? null : options.cache();
@@ -218,7 +219,7 @@ final class Reader {
                 () -> complete(request, ours.apply(control.state()), answers, base.coding()));
     }
 
-    private static int highestSchemaId(Answers answers, Codings.Known base) {
+    static int highestSchemaId(Answers answers, Codings.Known base) {
         boolean compressed = base.coding().dictionary().isPresent();
         int highest = compressed ? base.schemas() : 0;
         for (int key = 0; key < answers.values().length; key++) {

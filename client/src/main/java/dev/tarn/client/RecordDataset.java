@@ -28,18 +28,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordDataset {
     private final String name;
-    private final Reader reader;
+    private final ReadSource reader;
     private final Writer writer;
     private final @Nullable View view;
     private final Function<ValueCodec, ValueReader> decoding;
 
-    RecordDataset(String name, Reader reader, Writer writer) {
+    RecordDataset(String name, ReadSource reader, Writer writer) {
         this(name, reader, writer, null, ValueCodec::reader);
     }
 
     private RecordDataset(
             String name,
-            Reader reader,
+            ReadSource reader,
             Writer writer,
             @Nullable View view,
             Function<ValueCodec, ValueReader> decoding) {

@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.nio.file.Path;
@@ -168,6 +169,25 @@ public final class TarnClient implements AutoCloseable {
     /** A dataset of Avro records. The handle is cheap, and follows the name if the dataset is replaced. */
     public RecordDataset records(String dataset) {
         return new RecordDataset(dataset, reader, writer);
+    }
+
+    /** For an embedded reader: the same handle, with its reads answered by another source. */
+    public RawDataset raw(String dataset, ReadSource source) {
+        return new RawDataset(dataset, source, writer);
+    }
+
+    public RecordDataset records(String dataset, ReadSource source) {
+        return new RecordDataset(dataset, source, writer);
+    }
+
+    /** For an embedded reader: where this client's own reads go. */
+    public ReadSource servers() {
+        return reader;
+    }
+
+    /** For an embedded reader: this client's copy of the control state. It closes with the client. */
+    public StateFollower control() {
+        return control.follower;
     }
 
     /**

@@ -17,7 +17,9 @@ import dev.tarn.protocol.control.StateSources;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.CallHandler;
 import dev.tarn.server.feed.Count;
+import dev.tarn.server.feed.EmbeddedBudgets;
 import dev.tarn.server.feed.FeedServer;
+import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.Host;
 import dev.tarn.server.feed.Replicas;
 import dev.tarn.server.feed.Room;
@@ -62,6 +64,7 @@ public final class ServerCore implements CallHandler {
     private final ReadBaseline baseline = new ReadBaseline();
     private final Budget inbound;
     private final Budget outbound;
+    private final EmbeddedBudgets embedded;
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
@@ -98,8 +101,9 @@ public final class ServerCore implements CallHandler {
                 resources.loop(),
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
+        embedded = new EmbeddedBudgets(resources);
         replicas = new Replicas(new Host(
-                node,
+                new Holder.Server(node.name(), node.region()),
                 resources,
                 control::state,
                 catalog,
@@ -109,7 +113,7 @@ public final class ServerCore implements CallHandler {
                 inbound,
                 reporter::sendSoon,
                 control::refresh));
-        feeds = new FeedServer(resources, replicas, outbound);
+        feeds = new FeedServer(resources, replicas, outbound, embedded);
         checkpointer = new Checkpointer(
                 node,
                 resources,
@@ -165,12 +169,15 @@ public final class ServerCore implements CallHandler {
         lastReadP99Micros = readP99Micros.getAsLong();
         boolean copying = inbound.aboveFloor() || outbound.aboveFloor();
         strained = baseline.slowedByCopies(
-                        lastReadP99Micros, copying, resources.loop().nowMs())
+                        lastReadP99Micros,
+                        copying || embedded.aboveFloor(),
+                        resources.loop().nowMs())
                 || replicas.lagging();
         Budget.Load load =
                 strained ? Budget.Load.SUFFERING : lastReadP99Micros > 0 ? Budget.Load.BUSY : Budget.Load.IDLE;
         inbound.adjust(load);
         outbound.adjust(load);
+        embedded.adjust(load, copying);
         replicas.shareRoom();
         useDisk();
     }

@@ -2,13 +2,10 @@ package dev.tarn.server;
 
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
-import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.KafkaLog;
-import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -17,18 +14,12 @@ import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
-import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,16 +45,8 @@ public final class ServerNode implements RunningNode {
         parts.register(loop::close);
         KafkaLog log = new KafkaLog(cluster, node.region());
         parts.register(log::close);
-        Resources resources = new Resources(
-                loop,
-                log,
-                lane(cluster, "live", 1, Thread.NORM_PRIORITY),
-                lane(cluster, "bulk", THREADS_PER_POOL / 2, Thread.MIN_PRIORITY),
-                pool("slow", Thread.MIN_PRIORITY),
-                meters,
-                Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
-                Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
-                machine());
+        Resources resources = new Threads(cluster, "tarn", THREADS_PER_POOL, parts)
+                .resources(loop, log, meters, Threads.machine(bytesFrom(DISK_VARIABLE), bytesFrom(MEMORY_VARIABLE)));
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
@@ -97,19 +80,6 @@ public final class ServerNode implements RunningNode {
         Runtime.getRuntime().halt(1);
     }
 
-    /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */
-    private static Resources.Machine machine() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        long memoryBytes = bytesFrom(MEMORY_VARIABLE)
-                .orElse(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                        .getTotalMemorySize());
-        return new Resources.Machine(
-                new SecureRandom().nextLong(),
-                bytesFrom(DISK_VARIABLE).orElse(0L),
-                heapBytes,
-                Math.max(memoryBytes / 16, (memoryBytes - heapBytes) / 2));
-    }
-
     private static Optional<Long> bytesFrom(String variable) {
         return Optional.ofNullable(System.getenv(variable)).map(text -> {
             Long bytes = Longs.tryParse(text);
@@ -118,25 +88,6 @@ public final class ServerNode implements RunningNode {
             }
             return bytes;
         });
-    }
-
-    private Resources.Lane lane(ClusterConfig cluster, String name, int socketThreads, int priority) {
-        NettyTransport transport = new NettyTransport(cluster, socketThreads);
-        parts.register(transport::close);
-        return new Resources.Lane(transport, pool(name, priority));
-    }
-
-    @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.
-    private Executor pool(String name, int priority) {
-        ExecutorService pool = Executors.newFixedThreadPool(
-                THREADS_PER_POOL,
-                Thread.ofPlatform()
-                        .daemon()
-                        .priority(priority)
-                        .name("tarn-" + name + "-", 1)
-                        .factory());
-        parts.register(pool::shutdown);
-        return new FairExecutor(pool);
     }
 
     /** Doesn't wait out a long job: the stores recover from being left at any point. */

@@ -59,6 +59,8 @@ final class Faults {
             node.crash();
             if (node instanceof SimServer server) {
                 server.disk.suffer(fate);
+            } else if (node instanceof SimApplication application) {
+                application.disk.suffer(fate);
             }
         };
         if (world.oneIn(2)) {

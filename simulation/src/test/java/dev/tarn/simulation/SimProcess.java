@@ -17,6 +17,7 @@ final class SimProcess implements Loop {
     private final long originMs;
     private final Deque<Task> held = new ArrayDeque<>();
     private int pauses;
+    private int disturbances;
     private boolean connected = true;
     private boolean dead;
     private int stepsToTrap;
@@ -92,7 +93,17 @@ final class SimProcess implements Loop {
     }
 
     void pause() {
+        disturbances++;
         pauses++;
+    }
+
+    boolean paused() {
+        return pauses > 0;
+    }
+
+    /** Grows whenever it is paused or dies, which may fail the reads that it has under way. */
+    int disturbances() {
+        return disturbances;
     }
 
     void resume() {
@@ -104,6 +115,7 @@ final class SimProcess implements Loop {
 
     /** To all others it is dead from now on, but it still runs, so that it can let go of its files. */
     void disconnect() {
+        disturbances++;
         connected = false;
         stepsToTrap = 0;
         slowestJobMs = 0;

@@ -147,10 +147,14 @@ final class Simulation {
             replicas.awaitFresh(scheduler.nowMs(), RECOVERY_MS);
             scheduler.await(RECOVERY_MS, this::unfinishedPush);
         } while (version != world.truth.version());
+        world.applications.forEach(application -> scheduler.await(RECOVERY_MS, application::behind));
         // The checker wants one version in all of the last reads, and checkpoints never stop.
         List<SimClient> readers =
                 traffic.clients().subList(0, world.shape.checkpointMs() == 0 ? World.REGIONS.size() : 1);
         readers.forEach(client -> traffic.readAll(client, true));
+        if (world.shape.checkpointMs() == 0) {
+            world.applications.forEach(traffic::readAllSettled);
+        }
         scheduler.awaitRequests(REQUEST_MS);
     }
 

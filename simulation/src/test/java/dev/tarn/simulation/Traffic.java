@@ -2,6 +2,7 @@ package dev.tarn.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadCache;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
@@ -74,7 +75,7 @@ final class Traffic {
     }
 
     void start() {
-        repeat(200, () -> read(world.pick(clients), new User(Event.NO_SESSION), someKeys(), false));
+        repeat(200, () -> readAnywhere(world.pick(clients), new User(Event.NO_SESSION)));
         repeat(400, () -> write(world.pick(clients), new User(Event.NO_SESSION)));
         for (int id = 1; id <= SESSIONS; id++) {
             wander(new User(id));
@@ -112,7 +113,7 @@ final class Traffic {
                 user.session = Session.fromToken(requireNonNull(user.session).token());
             }
             SimClient client = world.pick(clients);
-            CompletableFuture<?> request = world.oneIn(5) ? write(client, user) : read(client, user, someKeys(), false);
+            CompletableFuture<?> request = world.oneIn(5) ? write(client, user) : readAnywhere(client, user);
             long gapMs = world.oneIn(2) ? 0 : random.nextLong(1_000);
             request.whenComplete((_, _) -> scheduler.after(gapMs, () -> wander(user)));
         }
@@ -168,7 +169,32 @@ final class Traffic {
         return world.oneIn(5) ? Change.DELETE : Change.PUT;
     }
 
+    void readAllSettled(SimApplication application) {
+        read(application.client(), application.raw(), new User(Event.NO_SESSION), application.keys, true);
+    }
+
+    /** Through the client, or half of the time through an embedded reader, if any is running. */
+    private CompletableFuture<?> readAnywhere(SimClient client, User user) {
+        List<SimApplication> running =
+                world.applications.stream().filter(SimApplication::running).toList();
+        if (running.isEmpty() || world.oneIn(2)) {
+            return read(client, user, someKeys(), false);
+        }
+        SimApplication application = world.pick(running);
+        long[] keys = world.oneIn(4)
+                ? someKeys()
+                : Arrays.stream(someKeys())
+                        .map(key -> application.keys[(int) key % application.keys.length])
+                        .toArray();
+        return read(application.client(), application.raw(), user, keys, false);
+    }
+
     private CompletableFuture<?> read(SimClient client, User user, long[] keys, boolean settled) {
+        return read(client, client.tarn().raw(Rows.DATASET), user, keys, settled);
+    }
+
+    private CompletableFuture<?> read(SimClient client, RawDataset dataset, User user, long[] keys, boolean settled) {
+        int disturbances = client.process().disturbances();
         long startMs = scheduler.nowMs();
         ReadOptions options = user.session == null ? ReadOptions.DEFAULT : ReadOptions.in(user.session);
         if (caching && !settled) {
@@ -176,9 +202,7 @@ final class Traffic {
                     caches.computeIfAbsent(client, _ -> client.tarn().newCache(1 << 20, Duration.ofSeconds(5))));
         }
         return track(
-                client.tarn()
-                        .raw(Rows.DATASET)
-                        .getAllAsync(Arrays.stream(keys).mapToObj(Keys::bytes).toList(), options),
+                dataset.getAllAsync(Arrays.stream(keys).mapToObj(Keys::bytes).toList(), options),
                 result -> {
                     List<Answer> answers = IntStream.range(0, keys.length)
                             .mapToObj(i -> Rows.decode(keys[i], result.values().get(i)))
@@ -196,7 +220,8 @@ final class Traffic {
                             settled));
                 },
                 failure -> {
-                    if (!sessionsMayWait || failure.code() != ErrorCode.SESSION_AHEAD) {
+                    if (client.process().disturbances() == disturbances
+                            && (!sessionsMayWait || failure.code() != ErrorCode.SESSION_AHEAD)) {
                         record(new Event.FailedRead(client.region(), startMs, scheduler.nowMs(), failure.getMessage()));
                     }
                 });

@@ -37,6 +37,8 @@ final class World implements AutoCloseable {
     final ClusterConfig cluster;
     final List<SimServer> servers = new ArrayList<>();
     final List<SimController> controllers = new ArrayList<>();
+    final List<SimApplication> applications = new ArrayList<>();
+
     /** Dead servers that still hold files. */
     final List<CompletableFuture<Void>> closing = new ArrayList<>();
 
@@ -101,10 +103,18 @@ final class World implements AutoCloseable {
     }
 
     SimClient newClient(String name, String region) {
-        SimProcess process = newProcess(new Machine(region + "-" + name, region));
+        return newClient(newProcess(new Machine(region + "-" + name, region)));
+    }
+
+    SimClient newClient(SimProcess process) {
+        String region = process.machine.region();
         LogLink link = log.connect(process);
         return new SimClient(
                 process, link, TarnClient.start(cluster, region, process, network.transport(process), link, random));
+    }
+
+    Path directoryOf(String name) {
+        return dir.resolve(name);
     }
 
     List<SimNode> nodes() {
@@ -140,6 +150,7 @@ final class World implements AutoCloseable {
                 server.release(server.process());
             }
         }
+        applications.stream().filter(app -> app.process() != null).forEach(app -> app.release(app.process()));
         processes.stream().filter(SimProcess::connected).forEach(SimProcess::kill);
         try {
             scheduler.await(

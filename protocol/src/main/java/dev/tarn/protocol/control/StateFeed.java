@@ -119,6 +119,10 @@ public final class StateFeed {
         listeners.add(listener);
     }
 
+    public void removeListener(Consumer<ClusterState> listener) {
+        listeners.remove(listener);
+    }
+
     /** Completes on the loop once a state meets the condition. Fails with UNAVAILABLE if none does in time. */
     public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
         Waiter waiter = new Waiter(condition, new CompletableFuture<>());

@@ -108,6 +108,10 @@ public final class StateFollower implements AutoCloseable {
         feed.addListener(listener);
     }
 
+    public void removeListener(Consumer<ClusterState> listener) {
+        feed.removeListener(listener);
+    }
+
     /** See {@link StateFeed#await}. */
     public CompletableFuture<ClusterState> await(Predicate<ClusterState> condition, long timeoutMs) {
         return feed.await(condition, timeoutMs);

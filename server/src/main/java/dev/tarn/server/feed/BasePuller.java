@@ -249,6 +249,7 @@ final class BasePuller {
                 .setDatasetId(replica.id().datasetId())
                 .setPartition(replica.id().partition())
                 .setPushId(hosted.push().getId())
+                .setEmbedded(host.embedded())
                 .setFrom(base.position());
     }
 

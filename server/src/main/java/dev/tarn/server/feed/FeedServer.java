@@ -23,6 +23,7 @@ import dev.tarn.store.FeedChunk;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Answers other nodes from this server's replicas. Call it on the loop alone. */
 public final class FeedServer {
@@ -31,12 +32,14 @@ public final class FeedServer {
     private final Resources resources;
     private final Replicas replicas;
     private final Budget outbound;
+    private final EmbeddedBudgets embedded;
     private final RowScans scans;
 
-    public FeedServer(Resources resources, Replicas replicas, Budget outbound) {
+    public FeedServer(Resources resources, Replicas replicas, Budget outbound, EmbeddedBudgets embedded) {
         this.resources = resources;
         this.replicas = replicas;
         this.outbound = outbound;
+        this.embedded = embedded;
         scans = new RowScans(resources, outbound);
     }
 
@@ -62,31 +65,42 @@ public final class FeedServer {
             throw lacks("the stream in the caller's format");
         }
         if (fetch.getRebuild()) {
-            return outbound.run(
+            return copy(
                     Budget.Use.REBUILD,
                     fetch.getDatasetId(),
-                    Timing.BULK_PATIENCE_MS,
+                    fetch.getEmbedded(),
                     () -> read(
                             replica,
                             from,
                             arrivedMs,
                             resources.bulk().work(),
-                            resources.sizes().bulkChunk()),
-                    Reply::getSerializedSize);
+                            resources.sizes().bulkChunk()));
         }
         Replica view = replica.view();
         long freshAsOfMs = view.freshAsOfMs();
         int liveChunk = resources.sizes().liveChunk();
+        int maxBytes = fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
         return replica.waiters()
                 .until(
                         () -> replica.position() > from || view.freshAsOfMs() > freshAsOfMs,
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
-                .thenCompose(news -> read(
-                        replica,
-                        from,
-                        arrivedMs,
-                        resources.live().work(),
-                        fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk));
+                .thenCompose(news -> fetch.getEmbedded()
+                        ? embedded.feed(
+                                fetch.getDatasetId(),
+                                () -> read(
+                                        replica,
+                                        from,
+                                        arrivedMs,
+                                        resources.bulk().work(),
+                                        maxBytes))
+                        : read(replica, from, arrivedMs, resources.live().work(), maxBytes));
+    }
+
+    private CompletableFuture<Reply> copy(
+            Budget.Use use, long datasetId, boolean forEmbedded, Supplier<CompletableFuture<Reply>> step) {
+        return forEmbedded
+                ? embedded.copy(use, datasetId, step)
+                : outbound.run(use, datasetId, Timing.BULK_PATIENCE_MS, step, Reply::getSerializedSize);
     }
 
     private static CompletableFuture<Reply> read(
@@ -127,16 +141,15 @@ public final class FeedServer {
                     .thenApply(news ->
                             reply(BaseFeed.newBuilder().setTo(base.position()).build()));
         }
-        return outbound.run(
+        return copy(
                 fetch.getRebuild() ? Budget.Use.REBUILD : Budget.Use.PUSH,
                 fetch.getDatasetId(),
-                Timing.BULK_PATIENCE_MS,
+                fetch.getEmbedded(),
                 () -> replica.jobs()
                         .use(
                                 hosted.activity(),
                                 resources.bulk().work(),
-                                () -> reply(base.read(from, resources.sizes().bulkChunk()))),
-                Reply::getSerializedSize);
+                                () -> reply(base.read(from, resources.sizes().bulkChunk()))));
     }
 
     public CompletableFuture<Reply> answer(FetchCoding fetch) {

@@ -1,7 +1,6 @@
 package dev.tarn.server.feed;
 
 import dev.tarn.proto.ClusterState;
-import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
@@ -9,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * What the replicas of one server share.
+ * What the replicas of one server, or of one embedded reader, share.
  *
  * @param logLost why the control log is not the one that the state came from, if it isn't
  * @param inbound for what they copy here. Sending has a budget of its own, so two servers never wait for each other
@@ -17,7 +16,7 @@ import java.util.function.Supplier;
  * @param refreshState asks for the control state without waiting for the running poll
  */
 public record Host(
-        NodeConfig node,
+        Holder holder,
         Resources resources,
         Supplier<ClusterState> state,
         Catalog catalog,
@@ -27,6 +26,10 @@ public record Host(
         Budget inbound,
         Runnable onNews,
         Runnable refreshState) {
+
+    boolean embedded() {
+        return holder instanceof Holder.Embedded;
+    }
 
     long nowMs() {
         return resources.loop().nowMs();

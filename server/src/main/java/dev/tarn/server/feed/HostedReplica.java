@@ -10,7 +10,6 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.server.feed.ReplicaState.Choosing;
 import dev.tarn.server.feed.ReplicaState.Halted;
 import dev.tarn.server.feed.ReplicaState.Opening;
-import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
@@ -271,16 +270,12 @@ final class HostedReplica {
     }
 
     boolean servesCurrentVersion() {
-        HeldVersion current = openView()
-                .map(view -> view.version(States.currentVersion(dataset).getNumber()))
-                .orElse(null);
-        return current != null && canAnswer(current.cut(), current.minPosition());
+        long current = States.currentVersion(dataset).getNumber();
+        return openView().filter(view -> view.serves(current)).isPresent();
     }
 
     boolean canAnswer(long cut, long minPosition) {
-        return openView().filter(Replica::serving).isPresent()
-                && position() >= minPosition
-                && stream().state().trim() <= cut;
+        return openView().filter(view -> view.canAnswer(cut, minPosition)).isPresent();
     }
 
     void warn(String what, String cause) {

@@ -86,11 +86,13 @@ final class PeerReader {
                         .setFrom(replica.position())
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
                         .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
+                        .setEmbedded(host.embedded())
                         .setRebuild(bulk))
                 .build();
         long sentMs = host.nowMs();
+        long pollTimeoutMs = host.embedded() ? Timing.EMBEDDED_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS;
         return lane.transport()
-                .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS)
+                .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs)
                 .thenComposeAsync(
                         reply -> store(Answer.of(address(), reply.getStreamFeed(), sentMs), lane),
                         host.resources().loop());

@@ -11,27 +11,36 @@ import java.util.stream.Stream;
 
 /** The addresses of a partition's other replicas, in the order in which they are preferred. */
 record Peers(Host host, Dataset dataset, int partition) {
-    /** Those that may lead this one. A joining replica stands behind the whole line. */
+    /** Those that may lead this one. A joining replica stands behind the whole line, and an embedded reader behind all. */
     List<String> ahead() {
-        return addresses(line(host.node().region()).takeWhile(name -> !isSelf(name)));
+        return host.embedded()
+                ? Stream.concat(inRegion().stream(), elsewhere().stream()).toList()
+                : addresses(line(host.holder().region()).takeWhile(name -> !isSelf(name)));
     }
 
     List<String> inRegion() {
-        return addresses(line(host.node().region()).filter(name -> !isSelf(name)));
+        return spread(addresses(line(host.holder().region()).filter(name -> !isSelf(name))), 0);
     }
 
     /** Each partition starts at another, so that a region's rebuild draws on all the others' servers. */
     List<String> elsewhere() {
-        List<String> peers = new ArrayList<>(addresses(dataset.getPlacementsMap().keySet().stream()
-                .filter(region -> !region.equals(host.node().region()))
-                .sorted()
-                .flatMap(this::line)));
-        Collections.rotate(peers, partition);
+        return spread(
+                addresses(dataset.getPlacementsMap().keySet().stream()
+                        .filter(region -> !region.equals(host.holder().region()))
+                        .sorted()
+                        .flatMap(this::line)),
+                partition);
+    }
+
+    private List<String> spread(List<String> addresses, int distance) {
+        List<String> peers = new ArrayList<>(addresses);
+        Collections.rotate(
+                peers, host.holder() instanceof Holder.Embedded reader ? reader.salt() + partition : distance);
         return peers;
     }
 
     private boolean isSelf(String name) {
-        return name.equals(host.node().name());
+        return host.holder() instanceof Holder.Server self && self.name().equals(name);
     }
 
     private Stream<String> line(String region) {

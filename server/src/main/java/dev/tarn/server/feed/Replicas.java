@@ -1,13 +1,12 @@
 package dev.tarn.server.feed;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Placement;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
@@ -116,7 +115,7 @@ public final class Replicas {
 
     private void assign(Dataset dataset) {
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
-            if (placedOn(host.node(), dataset, partition)) {
+            if (host.holder().holds(dataset, partition)) {
                 assigned.put(new ReplicaId(dataset.getId(), partition), dataset);
             }
         }
@@ -129,12 +128,6 @@ public final class Replicas {
 
     private static <T> Map<ReplicaId, T> replicasOf(NavigableMap<ReplicaId, T> all, Dataset dataset) {
         return all.subMap(new ReplicaId(dataset.getId(), 0), new ReplicaId(dataset.getId(), Integer.MAX_VALUE));
-    }
-
-    static boolean placedOn(NodeConfig node, Dataset dataset, int partition) {
-        Placement placement = States.placement(dataset, node.region(), partition);
-        return placement.getReplicasList().contains(node.name())
-                || placement.getJoiningList().contains(node.name());
     }
 
     /** Whether a store could not be opened because it is another's, or a newer release's. */
@@ -203,7 +196,7 @@ public final class Replicas {
                     .publish(
                             datasets.values().stream()
                                     .map(dataset -> States.asServedIn(
-                                            dataset, host.node().region()))
+                                            dataset, host.holder().region()))
                                     .toList(),
                             views);
             unpublished = "";
@@ -215,6 +208,13 @@ public final class Replicas {
 
     Optional<HostedReplica> get(ReplicaId id) {
         return Optional.ofNullable(hosted.get(id));
+    }
+
+    /** A snapshot of a replica's rows, which the caller must close. Throws UNAVAILABLE unless it serves the version. */
+    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version) {
+        HostedReplica replica = get(id).orElseThrow(
+                        () -> new TarnException(ErrorCode.UNAVAILABLE, "Partition " + id.partition() + " is not open"));
+        return RowScans.snapshot(replica, version);
     }
 
     /** Whether each replica that the state gives it serves the current version. One that has halted never will. */

@@ -75,6 +75,17 @@ final class RowScans {
         return version;
     }
 
+    /** The caller must close it. */
+    static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number) {
+        HeldVersion version = requireWhole(replica, number);
+        StreamWriter writer = replica.writer();
+        return replica.jobs()
+                .use(
+                        replica.activity(),
+                        replica.host().resources().bulk().work(),
+                        () -> writer.snapshot(version.layers()));
+    }
+
     private static RowPage.Builder standing(HostedReplica replica) {
         return RowPage.newBuilder()
                 .setPosition(replica.position())
@@ -88,7 +99,6 @@ final class RowScans {
         private final Id id;
         private final HostedReplica replica;
         private final Activity activity;
-        private final StreamWriter writer;
         private RowPage begun = RowPage.getDefaultInstance();
         private volatile @Nullable RowCursor rows;
         private Loop.Timer idle = () -> {};
@@ -98,7 +108,6 @@ final class RowScans {
             this.id = id;
             this.replica = replica;
             activity = replica.activity();
-            writer = replica.writer();
         }
 
         CompletableFuture<RowPage> next(ScanRows call) {
@@ -126,13 +135,8 @@ final class RowScans {
                         if (replica.position() < call.getMinPosition()) {
                             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
                         }
-                        HeldVersion version = requireWhole(replica, call.getVersion());
                         begun = standing(replica).build();
-                        return replica.jobs().use(activity, resources.bulk().work(), () -> {
-                            RowCursor snapshot = writer.snapshot(version.layers());
-                            rows = snapshot;
-                            return snapshot;
-                        });
+                        return snapshot(replica, call.getVersion()).thenApply(snapshot -> rows = snapshot);
                     });
         }
 

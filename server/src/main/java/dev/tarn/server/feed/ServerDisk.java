@@ -87,7 +87,7 @@ public final class ServerDisk implements AutoCloseable {
             taken = false;
         }
         if (!taken) {
-            throw new TarnException(ErrorCode.CONFLICT, "Another server is using " + dir);
+            throw new TarnException(ErrorCode.CONFLICT, "Another server or embedded reader is using " + dir);
         }
     }
 
@@ -264,6 +264,11 @@ public final class ServerDisk implements AutoCloseable {
         } catch (IOException e) {
             throw failure("delete in", dir, e);
         }
+    }
+
+    /** For an embedded reader, whose files are never the only copy. None of them may be open. */
+    public void discardReplicas() {
+        discard(replicas().stream().map(stored -> replicaDir(stored.id())).toList());
     }
 
     synchronized List<Stored> replicas() {

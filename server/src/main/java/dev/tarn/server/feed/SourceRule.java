@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * <ol>
  *   <li>the first replica ahead in line that is fresh;
  *   <li>else, if this one is far behind or lacks part of a copy, the nearest peer that has more;
- *   <li>else the log.
+ *   <li>else the log, for which an embedded reader has no right: it waits.
  * </ol>
  *
  * <p>It takes none if a peer has halted over records that the log has lost: see {@link LossWitnesses}.
@@ -53,7 +53,9 @@ record SourceRule(HostedReplica replica, Survey survey) {
     private CompletableFuture<Optional<Source>> best() {
         List<String> ahead = replica.peers().ahead();
         int current = leader().map(ahead::indexOf).orElse(-1);
-        return survey.first(current < 0 ? ahead : ahead.subList(0, current), this::canLead)
+        List<String> better = current < 0 ? ahead : ahead.subList(0, current);
+        int near = Math.min(better.size(), replica.peers().inRegion().size());
+        return survey.nearest(better.subList(0, near), better.subList(near, better.size()), this::canLead)
                 .thenCompose(found -> found.isPresent() || current >= 0
                         ? completedFuture(found.map(Source.Leader::new))
                         : withoutLeader());
@@ -88,9 +90,10 @@ record SourceRule(HostedReplica replica, Survey survey) {
                 .thenApply(donor -> donor.map(Source.Donor::new));
     }
 
-    /** Whether the replica reads the log, and that has given no record for a while. */
+    /** Whether the replica can't read the log, or reads it and has got no record for a while. */
     boolean logAway() {
-        return replica.state() instanceof Leading(LogReader log) && log.silentMs() >= LOG_AWAY_MS;
+        return replica.host().embedded()
+                || (replica.state() instanceof Leading(LogReader log) && log.silentMs() >= LOG_AWAY_MS);
     }
 
     /** A serving peer that has no more than this replica, which is therefore as good as that peer. */

@@ -59,7 +59,9 @@ final class StreamPuller {
     }
 
     private void lead() {
-        if (!(replica.state() instanceof Leading)) {
+        if (host.embedded()) {
+            enter(new Choosing());
+        } else if (!(replica.state() instanceof Leading)) {
             enter(new Leading(new LogReader(replica, activity.child(), () -> retry(new SourceRule(replica)))));
         }
     }

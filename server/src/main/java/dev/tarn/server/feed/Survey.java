@@ -67,8 +67,11 @@ final class Survey {
 
     /** As {@link #first}, and other regions are asked only if this one has no such peer. */
     CompletableFuture<Optional<Answer>> nearest(Peers peers, Predicate<Answer> test) {
-        return first(peers.inRegion(), test)
-                .thenCompose(near -> near.isPresent() ? completed(near) : first(peers.elsewhere(), test));
+        return nearest(peers.inRegion(), peers.elsewhere(), test);
+    }
+
+    CompletableFuture<Optional<Answer>> nearest(List<String> near, List<String> far, Predicate<Answer> test) {
+        return first(near, test).thenCompose(found -> found.isPresent() ? completed(found) : first(far, test));
     }
 
     private static CompletableFuture<Optional<Answer>> completed(Optional<Answer> answer) {

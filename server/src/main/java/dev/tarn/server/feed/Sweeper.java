@@ -88,7 +88,7 @@ final class Sweeper {
         for (Stored stored : found) {
             ReplicaId id = stored.id();
             Dataset dataset = datasets.get(id.datasetId());
-            if (dataset != null && Replicas.placedOn(host.node(), dataset, id.partition())) {
+            if (dataset != null && host.holder().holds(dataset, id.partition())) {
                 doomed.addAll(unneededBases(stored, dataset));
             } else if (!(dataset == null ? retired.contains(id.datasetId()) : movedAway(stored, dataset))) {
                 kept.add(id);
@@ -120,7 +120,7 @@ final class Sweeper {
     /** Its successor can't have what the log has lost, so a replica that halted over that stays. */
     private boolean movedAway(Stored stored, Dataset dataset) {
         Placement placement =
-                States.placement(dataset, host.node().region(), stored.id().partition());
+                States.placement(dataset, host.holder().region(), stored.id().partition());
         return placement.getReplicasCount() > 0 && !stored.halted();
     }
 

@@ -19,5 +19,8 @@ final class Timing {
 
     static final long BULK_TIMEOUT_MS = 6_000;
 
+    /** An embedded reader's poll waits for the source's budget too. */
+    static final long EMBEDDED_POLL_TIMEOUT_MS = POLL_TIMEOUT_MS + BULK_PATIENCE_MS;
+
     private Timing() {}
 }

@@ -2,6 +2,7 @@ package dev.tarn.server.replica;
 
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.store.Base;
+import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,17 @@ public final class Replica {
     /** Whether it has caught up since it started, lacks nothing below its position, and is sound. */
     public boolean serving() {
         return caughtUp && !stopped && stream.state().complete();
+    }
+
+    /** Whether it can answer for a version whose cut and lowest position are these. */
+    public boolean canAnswer(long cut, long minPosition) {
+        StreamState state = stream.state();
+        return serving() && state.position() >= minPosition && state.trim() <= cut;
+    }
+
+    public boolean serves(long number) {
+        HeldVersion version = version(number);
+        return version != null && canAnswer(version.cut(), version.minPosition());
     }
 
     /** Null unless the version is kept and its base is whole here. */

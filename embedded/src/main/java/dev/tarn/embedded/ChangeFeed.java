@@ -1,0 +1,170 @@
+package dev.tarn.embedded;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.RowReader;
+import dev.tarn.server.work.Activity;
+import dev.tarn.store.FeedChunk;
+import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells one listener of swaps and changes. It reads the reader's own stream stores from positions of its own, as a
+ * follower would, so a slow listener holds up nothing and needs no queue. Compaction drops only writes that a later one
+ * replaces, and a trim only those below a newer version's cut, which comes with a swap.
+ *
+ * <p>The loop starts one job at a time, and the jobs own the positions.
+ */
+final class ChangeFeed implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
+    private static final Set<Kind> WRITES = EnumSet.complementOf(EnumSet.of(Kind.ID));
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    /** A small update can belong to a large row. */
+    private static final int CALL_BYTES = 4 << 20;
+
+    private static final long RETRY_MS = 1_000;
+
+    private final Follower follower;
+    private final ChangeListener listener;
+    private final Activity activity;
+    private final Executor thread;
+
+    private boolean running;
+    private boolean due;
+
+    /** Null until the first swap has been told. */
+    private @Nullable Serving told;
+
+    /** By partition. */
+    private long[] positions = {};
+
+    ChangeFeed(Follower follower, ChangeListener listener, Activity activity, Executor thread) {
+        this.follower = follower;
+        this.listener = listener;
+        this.activity = activity;
+        this.thread = thread;
+    }
+
+    /** Call it on the loop whenever there may be news. */
+    @Override
+    public void run() {
+        Serving serving = follower.serving();
+        due = true;
+        if (running || serving == null) {
+            return;
+        }
+        due = false;
+        running = true;
+        // Not a job of the activity, since closing the files must not wait for the application.
+        activity.when(CompletableFuture.supplyAsync(() -> step(serving), thread), this::ended, failure -> {
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
+                LOG.error("A listener of an embedded reader failed, and will be called again", failure);
+            }
+            activity.after(RETRY_MS, () -> ended(true));
+        });
+    }
+
+    private void ended(boolean more) {
+        running = false;
+        if (more || due) {
+            run();
+        }
+    }
+
+    /** Whether there may be more to tell. */
+    private boolean step(Serving serving) {
+        if (told == null || !told.hasSameRowsAs(serving)) {
+            tellSwap(serving);
+            return true;
+        }
+        boolean more = false;
+        for (int partition : serving.partitions()) {
+            more |= tellChanges(serving, partition);
+        }
+        return more;
+    }
+
+    private void tellSwap(Serving serving) {
+        long[] now = new long[serving.view().partitions()];
+        for (int partition : serving.partitions()) {
+            now[partition] = announce(serving, partition, 0);
+        }
+        listener.onSwap(serving.version());
+        positions = now;
+        told = serving;
+    }
+
+    /** Replicas show writes late, and a listener that reads a key it was told of must not get the value before. */
+    private static long announce(Serving serving, int partition, long atLeast) {
+        long position = Math.max(
+                atLeast, serving.held(partition).layers().stream().state().position());
+        serving.announced().accumulateAndGet(partition, position, Math::max);
+        return position;
+    }
+
+    private boolean tellChanges(Serving serving, int partition) {
+        Layers layers = serving.held(partition).layers();
+        FeedChunk chunk = layers.stream().readFeed(positions[partition], CHUNK_BYTES);
+        if (chunk == null) {
+            return false;
+        }
+        Dataset dataset = serving.view().dataset();
+        RowReader reader = new RowReader(layers, serving.view().codec(), Care.TRUSTING);
+        Set<ByteBuffer> seen = new HashSet<>();
+        List<Row> rows = new ArrayList<>();
+        long bytes = 0;
+        long shownAt = 0;
+        for (StreamEntry write : chunk.entries(WRITES)) {
+            RowReader.Resolved row = seen.add(ByteBuffer.wrap(write.key())) ? read(reader, write.key()) : null;
+            if (row != null) {
+                byte[] value = row.value();
+                rows.add(new Row(dataset, write.key(), value));
+                bytes += value == null ? 0 : value.length;
+                shownAt = Math.max(shownAt, row.position());
+            }
+            if (bytes >= CALL_BYTES) {
+                tell(serving, partition, shownAt, rows);
+                bytes = 0;
+            }
+        }
+        tell(serving, partition, shownAt, rows);
+        positions[partition] = chunk.to();
+        return true;
+    }
+
+    /** Null for a row that no read can return. */
+    private static RowReader.@Nullable Resolved read(RowReader reader, byte[] key) {
+        try {
+            return reader.read(key);
+        } catch (TarnException e) {
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            LOG.warn("A listener is not told of a row: {}", e.getMessage());
+            return null;
+        }
+    }
+
+    private void tell(Serving serving, int partition, long shownAt, List<Row> rows) {
+        if (!rows.isEmpty()) {
+            announce(serving, partition, shownAt);
+            listener.onChanges(List.copyOf(rows));
+            rows.clear();
+        }
+    }
+}

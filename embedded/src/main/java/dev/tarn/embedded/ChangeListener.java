@@ -1,0 +1,22 @@
+package dev.tarn.embedded;
+
+import java.util.List;
+
+/**
+ * Follows what an {@link EmbeddedReader} holds, as for an index or a cache built on it. Calls come one at a time, on a
+ * thread of their own, and may block: the reader goes on meanwhile, and nothing piles up in memory. A call that throws is
+ * made again a second later. What the reader answers from its own copy is never older than what a listener was told.
+ */
+public interface ChangeListener {
+    /**
+     * Any row may have changed, since the reader now answers from this version. It is also the first call. Rows from
+     * {@link EmbeddedReader#scan}, followed by the changes after this call, make a whole copy.
+     */
+    void onSwap(long version);
+
+    /**
+     * These keys were written, and now read as given. A key that is written often may skip values or repeat one, and its
+     * last value always comes. A value's expiry is no write.
+     */
+    void onChanges(List<Row> rows);
+}

@@ -1,0 +1,90 @@
+package dev.tarn.embedded;
+
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.RecordDataset;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.feed.Holder;
+import dev.tarn.server.feed.ServerDisk;
+import dev.tarn.server.read.ReadService;
+import dev.tarn.server.work.Resources;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** An {@link EmbeddedReader} without threads or sockets of its own, so that a simulation can run it. Nothing blocks. */
+public final class EmbeddedCore {
+    final Follower follower;
+
+    private final TarnClient client;
+    private final String dataset;
+    private final Loop loop;
+    private final Executor mayBlock;
+    private final LocalFirstReads reads;
+
+    /**
+     * Takes the directory, and starts.
+     *
+     * @param resources with the client's clock
+     * @param mayBlock runs listeners, and reads that wait for the disk
+     */
+    public EmbeddedCore(
+            TarnClient client,
+            EmbeddedOptions options,
+            Resources resources,
+            Executor mayBlock,
+            RandomGenerator random) {
+        this.client = client;
+        this.mayBlock = mayBlock;
+        dataset = options.dataset();
+        loop = resources.loop();
+        ServerDisk disk = ServerDisk.open(options.dir(), client.cluster().id(), "embedded reader of " + dataset);
+        try {
+            disk.limitTo(options.maxDiskBytes());
+            Holder.Embedded holder = new Holder.Embedded(client.region(), options::holds, random.nextInt(1 << 20));
+            follower = new Follower(dataset, holder, client.control(), resources, disk);
+            ReadService replicas = new ReadService(follower.catalog, loop, mayBlock, resources.meters());
+            reads = new LocalFirstReads(follower, replicas, client.servers(), loop, random.nextInt());
+            follower.start();
+        } catch (RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    public RawDataset raw() {
+        return client.raw(dataset, reads);
+    }
+
+    public RecordDataset records() {
+        return client.records(dataset, reads);
+    }
+
+    public CompletableFuture<Void> ready() {
+        return follower.ready.copy();
+    }
+
+    public void listen(ChangeListener listener) {
+        follower.watch(activity -> new ChangeFeed(follower, listener, activity, mayBlock));
+    }
+
+    public EmbeddedStatus status() {
+        Serving serving = follower.serving();
+        Follower.Health health = follower.health();
+        long lagMs = serving == null ? GetReply.UNKNOWN_LAG_MS : -serving.freshAsOfMs() + loop.nowMs() + 1;
+        return new EmbeddedStatus(
+                serving != null,
+                serving == null ? -1 : serving.version(),
+                Math.clamp(lagMs, 0, GetReply.UNKNOWN_LAG_MS),
+                health.diskBytes(),
+                reads.local.sum(),
+                reads.forwarded.sum(),
+                health.troubles());
+    }
+
+    /** Completes once its files are closed and its directory is free. The loop and executors must run until then. */
+    public CompletableFuture<Void> close() {
+        return follower.close();
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tarn.embedded;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link EmbeddedReader} holds, and where. Start from {@link #of}.
+ *
+ * @param dir for this reader alone. It is created if need be, and may be deleted while no reader has it open
+ * @param partitions null for all
+ * @param maxDiskBytes 0 for as much as the disk holds
+ */
+public record EmbeddedOptions(
+        String dataset,
+        Path dir,
+        @Nullable Set<Integer> partitions,
+        long maxDiskBytes,
+        @Nullable MeterRegistry meters) {
+
+    public EmbeddedOptions {
+        partitions = partitions == null ? null : Set.copyOf(partitions);
+        if (partitions != null && (partitions.isEmpty() || partitions.stream().anyMatch(number -> number < 0))) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "An embedded reader needs partitions numbered from 0, not " + partitions);
+        }
+        if (maxDiskBytes < 0) {
+            throw new TarnException(ErrorCode.INVALID, "An embedded reader's disk limit can't be " + maxDiskBytes);
+        }
+    }
+
+    public static EmbeddedOptions of(String dataset, Path dir) {
+        return new EmbeddedOptions(dataset, dir, null, 0, null);
+    }
+
+    /** A batch-get with a key of any other partition goes to the servers. */
+    public EmbeddedOptions withPartitions(Collection<Integer> numbers) {
+        return new EmbeddedOptions(dataset, dir, Set.copyOf(numbers), maxDiskBytes, meters);
+    }
+
+    public EmbeddedOptions withMaxDiskBytes(long bytes) {
+        return new EmbeddedOptions(dataset, dir, partitions, bytes, meters);
+    }
+
+    /** The reader adds its meters to this registry, tagged with the dataset, until it is closed. */
+    public EmbeddedOptions withMeters(MeterRegistry registry) {
+        return new EmbeddedOptions(dataset, dir, partitions, maxDiskBytes, registry);
+    }
+
+    boolean holds(int partition) {
+        return partitions == null || partitions.contains(partition);
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tarn.embedded;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tarn.client.LocalRead;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.ReadResult;
+import dev.tarn.client.ReadSource;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.GetService;
+import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a batch-get from this process's replicas if they can answer all of it, and otherwise sends it whole to the
+ * servers. So it reads one version either way, and every error is the client's own. Any thread may call.
+ */
+final class LocalFirstReads implements ReadSource {
+    /** A write that a session has made or seen is usually one hop away. */
+    private static final int SESSION_WAIT_MS = 50;
+
+    /** How long a read waits for a fresher answer than the one at hand. */
+    private static final long FRESHER_WAIT_MS = 500;
+
+    final LongAdder local = new LongAdder();
+    final LongAdder forwarded = new LongAdder();
+
+    private final Follower follower;
+    private final GetService replicas;
+    private final ReadSource servers;
+    private final StaleCopy stale;
+    private final Loop loop;
+    private final int salt;
+
+    LocalFirstReads(Follower follower, GetService replicas, ReadSource servers, Loop loop, int salt) {
+        this.follower = follower;
+        this.replicas = replicas;
+        this.servers = servers;
+        this.loop = loop;
+        this.salt = salt;
+        stale = new StaleCopy(follower);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult<byte[]>> read(
+            String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return new Read(dataset, keys, view, options).start();
+    }
+
+    private final class Read {
+        private final String dataset;
+        private final Function<Dataset, List<byte[]>> keys;
+        private final @Nullable View view;
+        private final ReadOptions options;
+        private final long startMs = loop.nowMs();
+
+        Read(String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+            this.dataset = dataset;
+            this.keys = keys;
+            this.view = view;
+            this.options = options;
+        }
+
+        CompletableFuture<ReadResult<byte[]>> start() {
+            Serving serving = follower.serving();
+            if (serving == null || options.heldPush() != 0) {
+                return fromServers(remainingMs());
+            }
+            return switch (stale.advice(serving, startMs)) {
+                case READ_HERE -> hereOrFromServers(serving);
+                case PROBE_SERVERS -> {
+                    // Nobody waits for it, and no session sees it.
+                    stale.learnFrom(servers.read(dataset, keys, view, within(ReadOptions.DEFAULT, FRESHER_WAIT_MS)));
+                    yield hereOrFromServers(serving);
+                }
+                case ASK_SERVERS ->
+                    stale.learnFrom(fromServers(Math.min(FRESHER_WAIT_MS, remainingMs() / 2)))
+                            .exceptionallyCompose(_ -> hereOrFromServers(serving));
+            };
+        }
+
+        private CompletableFuture<ReadResult<byte[]>> hereOrFromServers(Serving serving) {
+            return completedFuture(serving)
+                    .thenCompose(this::here)
+                    .exceptionally(_ -> Optional.empty())
+                    .thenCompose(
+                            answer -> answer.isPresent() ? completedFuture(answer.get()) : fromServers(remainingMs()));
+        }
+
+        private CompletableFuture<Optional<ReadResult<byte[]>>> here(Serving serving) {
+            Dataset held = serving.view().dataset();
+            LocalRead read = new LocalRead(held, keys.apply(held), view, options.session(), salt);
+            if (read.versionFloor() > serving.version()) {
+                return completedFuture(Optional.empty());
+            }
+            read.require(serving.announced()::get);
+            int timeoutMs = (int) options.timeout().toMillis();
+            GetRequest request = read.request(serving.version(), Math.min(SESSION_WAIT_MS, timeoutMs / 4), timeoutMs);
+            return follower.untilClosed(InProcessGet.send(replicas, request))
+                    // The read path then finds the damage for itself, and has the store copied again.
+                    .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.CORRUPT
+                            ? follower.untilClosed(InProcessGet.send(replicas, request.checkedByServer()))
+                            : CompletableFuture.failedFuture(failure))
+                    .thenApply(reply -> finish(serving, read, reply));
+        }
+
+        private Optional<ReadResult<byte[]>> finish(Serving serving, LocalRead read, GetReply reply) {
+            // One more for the clock's rounding.
+            long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, reply.lagMs() + loop.nowMs() - startMs + 1);
+            ReadResult<byte[]> result = read.result(
+                    reply,
+                    serving.version(),
+                    lagMs,
+                    partition -> serving.held(partition).coding());
+            if (result != null) {
+                local.increment();
+            }
+            return Optional.ofNullable(result);
+        }
+
+        private CompletableFuture<ReadResult<byte[]>> fromServers(long timeoutMs) {
+            forwarded.increment();
+            return servers.read(dataset, keys, view, within(options, timeoutMs));
+        }
+
+        private long remainingMs() {
+            return startMs + options.timeout().toMillis() - loop.nowMs();
+        }
+    }
+
+    private static ReadOptions within(ReadOptions options, long timeoutMs) {
+        return options.withTimeout(Duration.ofMillis(Math.max(1, timeoutMs)));
+    }
+}

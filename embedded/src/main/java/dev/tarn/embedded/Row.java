@@ -1,0 +1,49 @@
+package dev.tarn.embedded;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.ValueCodec;
+import java.nio.ByteBuffer;
+import org.apache.avro.generic.GenericRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A key and what it reads as. */
+public final class Row {
+    private final DatasetCodec codec;
+    private final byte[] key;
+    private final byte @Nullable [] value;
+
+    Row(Dataset dataset, byte[] key, byte @Nullable [] value) {
+        this.key = key;
+        this.value = value;
+        codec = DatasetCodec.of(dataset);
+        if (value != null
+                && !codec.isBytes()
+                && ValueCodec.schemaId(ByteBuffer.wrap(value)) > dataset.getSchemasCount()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "A row has a schema that this process doesn't know yet");
+        }
+    }
+
+    /** As a {@code RawDataset} takes it. */
+    public byte[] keyBytes() {
+        return key;
+    }
+
+    /** As a {@code RawDataset} gives it; null if the key is absent. */
+    public byte @Nullable [] valueBytes() {
+        return value;
+    }
+
+    /** For a dataset of records: the key column's value, or an array of them for a composite key. */
+    public JsonNode key() {
+        return codec.keys().toJson(key);
+    }
+
+    /** For a dataset of records: the row without its key columns, or null if the key is absent. */
+    public @Nullable GenericRecord record() {
+        return value == null ? null : codec.values().reader().toRecord(value);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tarn.embedded;
+
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.replica.HeldVersion;
+import dev.tarn.server.replica.Replica;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The version that a reader answers from, in all the partitions that it holds. Any thread may read it.
+ *
+ * @param announced by partition, the position up to which a listener has been told. It lasts as long as the files do, and
+ *     so tells them from those of a dataset that was replaced
+ */
+record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray announced) {
+    /** Whether each partition can answer for the version now. */
+    boolean isWhole() {
+        for (int partition : partitions) {
+            Replica replica = view.replica(partition);
+            if (replica == null || !replica.serves(version)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Every write saved before this time is in all partitions. */
+    long streamFreshAsOfMs() {
+        long asOfMs = Long.MAX_VALUE;
+        for (int partition : partitions) {
+            Replica replica = view.replica(partition);
+            asOfMs = Math.min(asOfMs, replica == null ? Freshness.NEVER : replica.freshAsOfMs());
+        }
+        return asOfMs;
+    }
+
+    long freshAsOfMs() {
+        return Math.min(streamFreshAsOfMs(), view.controlFreshAsOfMs(version));
+    }
+
+    /** Throws UNAVAILABLE unless the partition can answer for the version now. */
+    HeldVersion held(int partition) {
+        Replica replica = view.replica(partition);
+        HeldVersion held = replica == null || !replica.serves(version) ? null : replica.version(version);
+        if (held == null) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "Partition " + partition + " doesn't hold version " + version + " now");
+        }
+        return held;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasSameRowsAs(Serving other) {
+        return version == other.version && announced == other.announced;
+    }
+}

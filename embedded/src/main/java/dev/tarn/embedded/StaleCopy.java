@@ -1,0 +1,63 @@
+package dev.tarn.embedded;
+
+import dev.tarn.client.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Decides whether a reader that has fallen behind should leave its reads to the servers. They get them only while they
+ * give fresher answers. In an outage of the log, or when they are out of reach or overloaded, they get one read a second.
+ *
+ * <p>A new version that is still loading is no reason: a whole fleet loads it at once, and would bring the servers all
+ * its reads. The old version goes on taking writes meanwhile. Any thread may call.
+ */
+final class StaleCopy {
+    /** Half of what Fresh allows. */
+    private static final long STALE_MS = 5_000;
+
+    private static final long PROBE_MS = 1_000;
+
+    enum Advice {
+        READ_HERE,
+        /** Read here, and try the servers with a copy of the read. */
+        PROBE_SERVERS,
+        ASK_SERVERS
+    }
+
+    private final Follower follower;
+    private final AtomicLong nextProbeMs = new AtomicLong(Long.MIN_VALUE);
+
+    /** Spares most reads a look at each partition. Threads may lose each other's updates, which does no harm. */
+    private volatile long freshUntilMs = Long.MIN_VALUE;
+
+    /** Trusted at first, as after a pause, when the servers are likely to be well ahead. */
+    private volatile boolean serversFresher = true;
+
+    StaleCopy(Follower follower) {
+        this.follower = follower;
+    }
+
+    Advice advice(Serving serving, long nowMs) {
+        if (nowMs <= freshUntilMs) {
+            return Advice.READ_HERE;
+        }
+        long asOfMs = follower.health().stuck() ? serving.freshAsOfMs() : serving.streamFreshAsOfMs();
+        if (nowMs <= asOfMs + STALE_MS) {
+            freshUntilMs = asOfMs + STALE_MS;
+            serversFresher = true;
+            return Advice.READ_HERE;
+        }
+        if (serversFresher) {
+            return Advice.ASK_SERVERS;
+        }
+        long dueMs = nextProbeMs.get();
+        return nowMs >= dueMs && nextProbeMs.compareAndSet(dueMs, nowMs + PROBE_MS)
+                ? Advice.PROBE_SERVERS
+                : Advice.READ_HERE;
+    }
+
+    CompletableFuture<ReadResult<byte[]>> learnFrom(CompletableFuture<ReadResult<byte[]>> atServers) {
+        return atServers.whenComplete(
+                (result, failure) -> serversFresher = failure == null && result.lagMs() <= STALE_MS);
+    }
+}

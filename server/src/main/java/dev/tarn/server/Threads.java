@@ -1,0 +1,70 @@
+package dev.tarn.server;
+
+import com.google.common.io.Closer;
+import com.sun.management.OperatingSystemMXBean;
+import dev.tarn.log.Log;
+import dev.tarn.net.NettyTransport;
+import dev.tarn.net.ThreadLoop;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.server.work.FairExecutor;
+import dev.tarn.server.work.Resources;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Starts the real threads and sockets on which replicas run, in a server or in an application.
+ *
+ * @param name begins each thread's name
+ * @param parts is given all that has to be closed
+ */
+public record Threads(ClusterConfig cluster, String name, int perPool, Closer parts) {
+    public Resources resources(ThreadLoop loop, Log log, MeterRegistry meters, Resources.Machine machine) {
+        return new Resources(
+                loop,
+                log,
+                lane("live", 1, Thread.NORM_PRIORITY),
+                lane("bulk", perPool / 2, Thread.MIN_PRIORITY),
+                pool("slow", Thread.MIN_PRIORITY),
+                meters,
+                Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
+                Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
+                machine);
+    }
+
+    /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */
+    public static Resources.Machine machine(Optional<Long> diskLimit, Optional<Long> memoryLimit) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long memoryBytes = memoryLimit.orElse(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        return new Resources.Machine(
+                new SecureRandom().nextLong(),
+                diskLimit.orElse(0L),
+                heapBytes,
+                Math.max(memoryBytes / 16, (memoryBytes - heapBytes) / 2));
+    }
+
+    private Resources.Lane lane(String job, int socketThreads, int priority) {
+        NettyTransport transport = new NettyTransport(cluster, socketThreads);
+        parts.register(transport::close);
+        return new Resources.Lane(transport, pool(job, priority));
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.
+    private Executor pool(String job, int priority) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                perPool,
+                Thread.ofPlatform()
+                        .daemon()
+                        .priority(priority)
+                        .name(name + "-" + job + "-", 1)
+                        .factory());
+        parts.register(pool::shutdown);
+        return new FairExecutor(pool);
+    }
+}
