@@ -39,3 +39,14 @@ tests:
       - expr: count by (node) (ALERTS{alertname="TarnClockWrong", alertstate="firing"})
         eval_time: 6m
         exp_samples: [{labels: '{node="a"}', value: 1}]
+  - name: A nightly push that stays away is reported, and one that is rare or a deleted dataset is not
+    interval: 4m
+    input_series:
+      - {series: 'tarn_dataset_last_pushed_version{dataset="missed"}', values: 1x359 2x359 3x359 4x359 5x800}
+      - {series: 'tarn_dataset_last_pushed_version{dataset="nightly"}', values: 1x359 2x359 3x359 4x359 5x359 6x400}
+      - {series: 'tarn_dataset_last_pushed_version{dataset="rare"}', values: 1x359 2x1900}
+      - {series: 'tarn_dataset_last_pushed_version{dataset="deleted"}', values: 1x359 2x359 3x359 4x359 5x100}
+    promql_expr_test:
+      - expr: count by (dataset) (ALERTS{alertname="TarnPushMissed", alertstate="firing"})
+        eval_time: 123h
+        exp_samples: [{labels: '{dataset="missed"}', value: 1}]

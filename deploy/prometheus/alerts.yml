@@ -125,6 +125,16 @@ groups:
         annotations:
           summary: "A finished push is not being activated. `tarn status` shows which region it waits for."
           runbook: docs/runbook.md#other-alerts
+      # A dataset counts as pushed daily once it has had four pushes in eight days.
+      - alert: TarnPushMissed
+        expr: >-
+          changes(max by (dataset) (tarn_dataset_last_pushed_version)[26h:10m]) == 0
+          and changes(max by (dataset) (tarn_dataset_last_pushed_version)[8d:1h]) >= 4
+          and on (dataset) tarn_dataset_last_pushed_version
+        labels: {promise: fresh, severity: ticket}
+        annotations:
+          summary: "{{ $labels.dataset }} is usually pushed every day, and has had no push for 26 hours."
+          runbook: docs/runbook.md#other-alerts
 
   - name: tarn-served
     rules:

@@ -62,7 +62,7 @@ class ArchitectureTest {
             embedded   | protocol net records store server client
             push       | protocol log records client
             input      | protocol records log client push
-            status     | protocol security client
+            status     | protocol security records client
             gateway    | protocol security net records client status
             local      | protocol security client
             """)

@@ -1,5 +1,8 @@
 package dev.tarn.cli;
 
+import dev.tarn.client.TarnClient;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -29,7 +32,9 @@ class MonitoringIT {
     @Test
     void everyMetricOfTheAlertsTheDashboardAndTheManualExists() throws IOException {
         // A gateway's timers appear with its first request.
-        overview();
+        // A dataset's meters appear with the next census.
+        cluster.tarn("dataset", "create", "metered", "--bytes", "--partitions", "1");
+        await().atMost(Duration.ofMinutes(1)).until(() -> !overview().get("traffic").isEmpty());
         // Only a secure cluster has this one.
         Set<String> scraped = new TreeSet<>(Set.of("tarn_certificate_expiry_seconds"));
         for (JsonNode target : cluster.tarn("targets")) {
@@ -64,6 +69,28 @@ class MonitoringIT {
             });
         });
         assertThat(cluster.run("status").stdout()).containsPattern("watched +\\w+ +held +west +\\d+ +6 +6");
+    }
+
+    @Test
+    void aDatasetsReadsAndItsHotKeyShowInTheRegionThatAnswersThem() {
+        cluster.tarn("dataset", "create", "busy", "--bytes", "--partitions", "2");
+        cluster.tarn("dataset", "create", "quiet", "--bytes", "--partitions", "2");
+        AtomicInteger cold = new AtomicInteger();
+        try (TarnClient client = TarnClient.connect(cluster.config(), "west")) {
+            await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(5)).untilAsserted(() -> {
+                client.raw("busy").getAll(Stream.of("hot", "a" + cold.incrementAndGet(), "b" + cold.get())
+                        .map(key -> key.getBytes(UTF_8))
+                        .toList());
+                JsonNode overview = overview();
+                assertThat(overview.get("hot_keys").findValuesAsText("key")).containsOnly("\"hot\"");
+                assertThat(overview.at("/hot_keys/0/region").asText()).isEqualTo("west");
+                assertThat(overview.get("traffic"))
+                        .filteredOn(row -> row.get("keys_per_second").asLong() > 0 && row.get("read_p99_micros").asLong() > 0)
+                        .extracting(row -> row.get("dataset").asText())
+                        .contains("busy")
+                        .doesNotContain("quiet");
+            });
+        }
     }
 
     private JsonNode overview() throws IOException {

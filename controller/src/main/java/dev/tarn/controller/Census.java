@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import java.util.Collection;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import dev.tarn.proto.ClusterState;
@@ -35,6 +36,7 @@ final class Census {
     private final String region;
     private final Membership membership;
     private final Queue<RegionSample> history = EvictingQueue.create(SAMPLES);
+    private final DatasetCensus datasets = new DatasetCensus();
     private RegionReport latest = RegionReport.getDefaultInstance();
     private long nextMs = Long.MIN_VALUE;
 
@@ -58,7 +60,9 @@ final class Census {
                 .addAllServers(servers)
                 .addAllHistory(history)
                 .setLogSilent(logSilent);
-        for (Dataset dataset : new TreeMap<>(state.getDatasetsMap()).values()) {
+        Collection<Dataset> all = new TreeMap<>(state.getDatasetsMap()).values();
+        report.addAllDatasets(datasets.take(all, membership.reports(), nowMs));
+        for (Dataset dataset : all) {
             for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
                 count(dataset, partition, report);
             }

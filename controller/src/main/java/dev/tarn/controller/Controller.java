@@ -54,6 +54,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final LogAdmin admin;
     private final RebuildBudget budget;
     private final MeterRegistry meters;
+    private final DatasetMeters datasetMeters;
     private final ControlLog log;
     private final Commands commands;
     private final Standby standby;
@@ -87,6 +88,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         loop = environment.loop();
         admin = environment.admin();
         meters = environment.meters();
+        datasetMeters = new DatasetMeters(meters);
         log = new ControlLog(
                 loop,
                 environment.log(),
@@ -232,6 +234,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         active = manager != null;
         topics = manager == null ? Janitor.Counts.NONE : manager.topics();
         report = manager == null ? RegionReport.getDefaultInstance() : manager.report();
+        datasetMeters.show(report, log.state());
         if (manager != null) {
             manager.tick();
         } else if (log.following() && !claiming) {

@@ -1,5 +1,8 @@
 package dev.tarn.gateway;
 
+import dev.tarn.proto.DatasetVitals;
+import dev.tarn.proto.HotKey;
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -80,6 +83,15 @@ final class LargeCluster {
                         .setReadyReplicas(20_000)
                         .setBytes(30_000_000_000_000L)
                         .build());
+        report.addDatasets(DatasetVitals.newBuilder()
+                .setDataset("members")
+                .setKeysPerSecond(4_000_000)
+                .setBytesPerSecond(60e9)
+                .setReadP99Micros(850)
+                .setStreamRecordsPerSecond(150_000)
+                .setLagMs(1_100)
+                .setDiskBytes(190_000_000_000_000L)
+                .addHotKeys(HotKey.newBuilder().setKey(ByteString.copyFromUtf8(MARKUP)).setReadsPerSecond(9_000)));
         report.setRebuildCount(16)
                 .addRebuilds(Rebuild.newBuilder()
                         .setDataset("members")

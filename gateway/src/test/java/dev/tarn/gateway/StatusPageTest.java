@@ -82,6 +82,8 @@ class StatusPageTest {
         assertThat(text("#regions article:last-child")).contains("1,499 up", "1 down");
         assertThat(text("#nodes tbody tr")).contains("west-server-1500", "down");
         assertThat(text("#pushes")).contains("30 TB", "20,000 of 24,576");
+        assertThat(text("#traffic")).contains("4,000,000", "850 µs", "190 TB");
+        assertThat(text("#hot-keys")).contains("9,000");
         assertThat(text("#rebuilds")).contains("1 GB of 4 GB");
         assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
                 .isEqualTo(true);

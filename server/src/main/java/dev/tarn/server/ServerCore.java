@@ -56,6 +56,7 @@ public final class ServerCore implements CallHandler {
     private final Resources resources;
     private final ServerDisk disk;
     private final Room room;
+    private final Catalog catalog;
     private final LongSupplier readP99Micros;
     private final Activity activity;
     private final StateFollower control;
@@ -86,6 +87,7 @@ public final class ServerCore implements CallHandler {
         this.node = node;
         this.resources = resources;
         this.disk = disk;
+        this.catalog = catalog;
         this.readP99Micros = readP99Micros;
         room = new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs);
         activity = new Activity(resources.loop());
@@ -230,6 +232,7 @@ public final class ServerCore implements CallHandler {
                 .setProcessId(resources.machine().processId())
                 .setReadP99Micros(lastReadP99Micros)
                 .setKeysPerSecond(readRate.keysPerSecond())
+                .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
                 .setStrained(strained);
         replicas.describe(report);
         control.logLost().ifPresent(report::addTroubles);

@@ -70,6 +70,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                     .filter(States::running)
                     .forEach(push -> addProgress(dataset, push, pushes));
         }
+        TrafficRows.addTo(overview, this);
         return overview;
     }
 

@@ -6,6 +6,7 @@ import {bytes, count, micros, millis, plural, rounded, time} from './format.js';
 
 const REFRESH_MS = 3_000;
 const LISTED_NODES = 50;
+const LISTED_TRAFFIC = 60;
 /** Up to this many servers, each is drawn large. */
 const FEW_SERVERS = 60;
 const NAME_ORDER = new Intl.Collator('en', {numeric: true});
@@ -16,7 +17,7 @@ const TONES = {
   'read-only': 'bad', aborted: 'bad',
 };
 
-let latest = {regions: [], datasets: [], pushes: [], rebuilds: [], troubles: []};
+let latest = {regions: [], datasets: [], pushes: [], rebuilds: [], troubles: [], traffic: [], hot_keys: []};
 
 const tone = state => TONES[state] ?? 'warn';
 const badge = (state, text = state) => html('span', {class: `badge ${tone(state)}`}, text);
@@ -109,6 +110,29 @@ function showDatasets() {
   showKeyInputs();
 }
 
+function showTraffic() {
+  const busiest = latest.traffic.toSorted((a, b) => b.keys_per_second - a.keys_per_second).slice(0, LISTED_TRAFFIC);
+  const listed = new Set(busiest);
+  byId('traffic-count').textContent =
+    listed.size < latest.traffic.length ? `the busiest ${listed.size} of ${count(latest.traffic.length)}` : '';
+  show('traffic', table(latest.traffic.filter(row => listed.has(row)), [
+    ['Dataset', row => html('b', {}, row.dataset)],
+    ['Region', row => row.region],
+    ['Keys read a second', row => count(row.keys_per_second), 'number'],
+    ['Read a second', row => bytes(row.bytes_per_second), 'number'],
+    ['Read p99', row => row.read_p99_micros ? micros(row.read_p99_micros) : '–', 'number'],
+    ['Stream records a second', row => count(row.stream_records_per_second), 'number'],
+    ['Lag', row => millis(row.lag_ms), 'number'],
+    ['On disks', row => bytes(row.disk_bytes), 'number'],
+  ], 'There is no dataset yet.'));
+  show('hot-keys', table(latest.hot_keys, [
+    ['Dataset', row => row.dataset],
+    ['Region', row => row.region],
+    ['Key', row => row.key],
+    ['Reads a second', row => count(row.reads_per_second), 'number'],
+  ], 'No key stands out.'));
+}
+
 function showKeyInputs() {
   const columns = latest.datasets.find(dataset => dataset.name === byId('dataset').value)?.key ?? [];
   show('key-parts', ...(columns.length ? columns : ['Key']).map(column => html('label', {}, column, html('input', {}))));
@@ -146,6 +170,7 @@ function showOverview() {
     chart('Lag, worst replica', latest.regions, 'lag_ms', millis));
   showWork();
   showDatasets();
+  showTraffic();
   showNodes();
 }
 

@@ -68,6 +68,7 @@ final class BatchRead {
 
     void parse(ByteBuf encoded, Exchange replyTo) {
         exchange = replyTo;
+        replyBytes = 0;
         request.read(encoded);
         DatasetView found = catalog.dataset(request.datasetId());
         if (found == null) {
@@ -221,6 +222,13 @@ final class BatchRead {
         }
         // One is added for the clock's rounding.
         return Math.max(0, nowMs + 1 - (first == end ? behindFreshAsOfMs : freshAsOfMs));
+    }
+
+    /** Adds it to its dataset's traffic, if it was answered. */
+    void count(long nanos, long seed) {
+        if (replyBytes > 0) {
+            source().reads().record(request, replyBytes, nanos, seed);
+        }
     }
 
     /** Lets go of the stores. */

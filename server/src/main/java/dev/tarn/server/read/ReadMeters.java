@@ -54,14 +54,15 @@ final class ReadMeters {
         return clock.monotonicTime();
     }
 
-    /** For requests that were answered together, and took one time. */
-    void record(int requestCount, int keyCount, long byteCount, long startNanos) {
+    /** For requests that were answered together, and took one time, which it returns. */
+    long record(int requestCount, int keyCount, long byteCount, long startNanos) {
         long nanos = nanoTime() - startNanos;
         requests.increment(requestCount);
         keys.increment(keyCount);
         bytes.increment((double) byteCount);
         latency.record(nanos, TimeUnit.NANOSECONDS);
         recentMicros.recordLong(nanos / 1000);
+        return nanos;
     }
 
     /** With few reads since the last call it is a lower percentile, since theirs would be the one slowest read. */

@@ -163,7 +163,10 @@ public final class ReadService implements GetService {
             }
         }
         if (requests > 0) {
-            meters.record(requests, keys, bytes, group.startNanos);
+            long nanos = meters.record(requests, keys, bytes, group.startNanos);
+            for (int member = 0; member < group.size(); member++) {
+                group.get(member).count(nanos, group.startNanos + member);
+            }
         }
     }
 

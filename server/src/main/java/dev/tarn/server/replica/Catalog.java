@@ -1,5 +1,6 @@
 package dev.tarn.server.replica;
 
+import dev.tarn.proto.DatasetTraffic;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.tarn.proto.Dataset;
@@ -43,6 +44,14 @@ public final class Catalog {
     /** Records that the published datasets lack no activation saved before this time. */
     public void confirmCurrent(long asOfMs) {
         datasets.values().forEach(view -> view.confirmCurrent(asOfMs));
+    }
+
+    /** Of the datasets that were read lately. */
+    public List<DatasetTraffic> traffic(long nowMs) {
+        return datasets.entrySet().stream()
+                .map(entry -> entry.getValue().reads().traffic(entry.getKey(), nowMs))
+                .filter(traffic -> traffic.getKeysPerSecond() > 0)
+                .toList();
     }
 
     public void changed() {

@@ -17,12 +17,14 @@ public final class DatasetView {
     private final DatasetCodec codec;
     private final KeyPlacement placement;
     private final long currentVersion;
+    private final DatasetReads reads;
     private final @Nullable Replica[] replicas;
     /** By version, and shared with later views. Only the current version's advances. */
     private final Map<Long, Freshness> knownCurrent = new HashMap<>();
 
     DatasetView(Dataset dataset, Collection<Replica> held, @Nullable DatasetView previous) {
         this.dataset = dataset;
+        reads = previous == null ? new DatasetReads() : previous.reads;
         codec = DatasetCodec.of(dataset);
         placement = KeyPlacement.of(dataset.getSpec());
         currentVersion = States.currentVersion(dataset).getNumber();
@@ -43,6 +45,10 @@ public final class DatasetView {
 
     public Dataset dataset() {
         return dataset;
+    }
+
+    public DatasetReads reads() {
+        return reads;
     }
 
     public DatasetCodec codec() {
