@@ -78,9 +78,17 @@ final class StatusCommand extends Subcommand {
                         .addAll(regions),
                 DatasetReport.listing(overview.path("datasets")));
         Stream<Listing> ifAny = Stream.of(
-                new Listing("traffic", "dataset", "region", "keys_per_second", "read_p99_micros", "lag_ms", "disk_bytes")
+                new Listing(
+                                "traffic",
+                                "dataset",
+                                "region",
+                                "keys_per_second",
+                                "read_p99_micros",
+                                "lag_ms",
+                                "disk_bytes")
                         .addAll(overview.path("traffic")),
-                new Listing("hot keys", "dataset", "region", "key", "reads_per_second").addAll(overview.path("hot_keys")),
+                new Listing("hot keys", "dataset", "region", "key", "reads_per_second")
+                        .addAll(overview.path("hot_keys")),
                 new Listing("pushes", "dataset", "push", "stage", "region", "bytes", "ready_replicas", "replicas")
                         .addAll(overview.path("pushes")),
                 new Listing("rebuilds", "server", "dataset", "partition", "bytes", "expected_bytes")

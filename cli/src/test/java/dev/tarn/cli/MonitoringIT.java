@@ -1,8 +1,5 @@
 package dev.tarn.cli;
 
-import dev.tarn.client.TarnClient;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.Resources;
+import dev.tarn.client.TarnClient;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -19,8 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +34,8 @@ class MonitoringIT {
         // A gateway's timers appear with its first request.
         // A dataset's meters appear with the next census.
         cluster.tarn("dataset", "create", "metered", "--bytes", "--partitions", "1");
-        await().atMost(Duration.ofMinutes(1)).until(() -> !overview().get("traffic").isEmpty());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !overview().get("traffic").isEmpty());
         // Only a secure cluster has this one.
         Set<String> scraped = new TreeSet<>(Set.of("tarn_certificate_expiry_seconds"));
         for (JsonNode target : cluster.tarn("targets")) {
@@ -77,19 +78,24 @@ class MonitoringIT {
         cluster.tarn("dataset", "create", "quiet", "--bytes", "--partitions", "2");
         AtomicInteger cold = new AtomicInteger();
         try (TarnClient client = TarnClient.connect(cluster.config(), "west")) {
-            await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(5)).untilAsserted(() -> {
-                client.raw("busy").getAll(Stream.of("hot", "a" + cold.incrementAndGet(), "b" + cold.get())
-                        .map(key -> key.getBytes(UTF_8))
-                        .toList());
-                JsonNode overview = overview();
-                assertThat(overview.get("hot_keys").findValuesAsText("key")).containsOnly("\"hot\"");
-                assertThat(overview.at("/hot_keys/0/region").asText()).isEqualTo("west");
-                assertThat(overview.get("traffic"))
-                        .filteredOn(row -> row.get("keys_per_second").asLong() > 0 && row.get("read_p99_micros").asLong() > 0)
-                        .extracting(row -> row.get("dataset").asText())
-                        .contains("busy")
-                        .doesNotContain("quiet");
-            });
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofMillis(5))
+                    .untilAsserted(() -> {
+                        client.raw("busy")
+                                .getAll(Stream.of("hot", "a" + cold.incrementAndGet(), "b" + cold.get())
+                                        .map(key -> key.getBytes(UTF_8))
+                                        .toList());
+                        JsonNode overview = overview();
+                        assertThat(overview.get("hot_keys").findValuesAsText("key"))
+                                .containsOnly("\"hot\"");
+                        assertThat(overview.at("/hot_keys/0/region").asText()).isEqualTo("west");
+                        assertThat(overview.get("traffic"))
+                                .filteredOn(row -> row.get("keys_per_second").asLong() > 0
+                                        && row.get("read_p99_micros").asLong() > 0)
+                                .extracting(row -> row.get("dataset").asText())
+                                .contains("busy")
+                                .doesNotContain("quiet");
+                    });
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tarn.controller;
 
-import java.util.Collection;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import dev.tarn.proto.ClusterState;
@@ -17,6 +16,7 @@ import dev.tarn.proto.ServerVitals;
 import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

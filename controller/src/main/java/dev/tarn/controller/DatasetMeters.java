@@ -50,7 +50,11 @@ final class DatasetMeters {
         add("read.keys.per.second", one -> one.vitals.getKeysPerSecond());
         add("read.bytes.per.second", one -> one.vitals.getBytesPerSecond());
         add("read.p99.seconds", one -> one.vitals.getReadP99Micros() / 1e6);
-        add("hottest.key.reads.per.second", one -> one.vitals.getHotKeysCount() == 0 ? 0 : one.vitals.getHotKeys(0).getReadsPerSecond());
+        add(
+                "hottest.key.reads.per.second",
+                one -> one.vitals.getHotKeysCount() == 0
+                        ? 0
+                        : one.vitals.getHotKeys(0).getReadsPerSecond());
         add("stream.records.per.second", one -> one.vitals.getStreamRecordsPerSecond());
         add("lag.ms", one -> (double) one.vitals.getLagMs());
         add("disk.bytes", one -> (double) one.vitals.getDiskBytes());
@@ -75,7 +79,9 @@ final class DatasetMeters {
         for (DatasetVitals vitals : report.getDatasetsList()) {
             Dataset dataset = state.getDatasetsMap().get(vitals.getDataset());
             if (dataset != null) {
-                next.put(vitals.getDataset(), new Figures(dataset, vitals, report.getStreamedKeysOrDefault(dataset.getId(), 0)));
+                next.put(
+                        vitals.getDataset(),
+                        new Figures(dataset, vitals, report.getStreamedKeysOrDefault(dataset.getId(), 0)));
             }
         }
         boolean sameNames = next.keySet().equals(figures.keySet());

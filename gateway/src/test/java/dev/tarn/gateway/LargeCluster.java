@@ -1,11 +1,11 @@
 package dev.tarn.gateway;
 
-import dev.tarn.proto.DatasetVitals;
-import dev.tarn.proto.HotKey;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.DatasetVitals;
+import dev.tarn.proto.HotKey;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.PartitionManifest;
@@ -91,7 +91,9 @@ final class LargeCluster {
                 .setStreamRecordsPerSecond(150_000)
                 .setLagMs(1_100)
                 .setDiskBytes(190_000_000_000_000L)
-                .addHotKeys(HotKey.newBuilder().setKey(ByteString.copyFromUtf8(MARKUP)).setReadsPerSecond(9_000)));
+                .addHotKeys(HotKey.newBuilder()
+                        .setKey(ByteString.copyFromUtf8(MARKUP))
+                        .setReadsPerSecond(9_000)));
         report.setRebuildCount(16)
                 .addRebuilds(Rebuild.newBuilder()
                         .setDataset("members")

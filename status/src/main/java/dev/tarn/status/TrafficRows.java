@@ -29,7 +29,8 @@ final class TrafficRows {
         List<Row> rows = overview.cluster().regions().stream()
                 .flatMap(region -> overview.report(region).getDatasetsList().stream()
                         .filter(vitals -> overview.state().containsDatasets(vitals.getDataset()))
-                        .map(vitals -> new Row(region, overview.state().getDatasetsOrThrow(vitals.getDataset()), vitals)))
+                        .map(vitals ->
+                                new Row(region, overview.state().getDatasetsOrThrow(vitals.getDataset()), vitals)))
                 .sorted(Comparator.comparing(row -> row.vitals.getDataset()))
                 .toList();
         ArrayNode traffic = json.putArray("traffic");

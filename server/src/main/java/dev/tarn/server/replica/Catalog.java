@@ -1,9 +1,9 @@
 package dev.tarn.server.replica;
 
-import dev.tarn.proto.DatasetTraffic;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetTraffic;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

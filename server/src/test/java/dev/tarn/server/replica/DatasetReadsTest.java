@@ -35,7 +35,8 @@ class DatasetReadsTest {
             DatasetTraffic traffic = reads.traffic(1, 5_000L * window);
 
             assertThat(traffic.getKeysPerSecond()).isEqualTo(40_000);
-            double[] requests = Arrays.copyOf(Doubles.toArray(traffic.getRequestsPerSecondList()), LatencyBuckets.COUNT);
+            double[] requests =
+                    Arrays.copyOf(Doubles.toArray(traffic.getRequestsPerSecondList()), LatencyBuckets.COUNT);
             assertThat(Arrays.stream(requests).sum()).isEqualTo(40_000.0 / batch);
             assertThat(LatencyBuckets.percentileMicros(requests, 0.5)).isBetween(32L, 66L);
             assertThat(LatencyBuckets.percentileMicros(requests, 0.99)).isBetween(2_000L, 4_200L);
