@@ -2,7 +2,7 @@ package dev.tarn.cli;
 
 import dev.tarn.cli.load.FileWrite;
 import dev.tarn.client.TarnClient;
-import dev.tarn.input.write.WriteRules;
+import dev.tarn.push.write.WriteRules;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,11 +1,6 @@
 package dev.tarn.cli;
 
-import com.google.common.primitives.Booleans;
-import dev.tarn.input.write.WriteRules;
-import dev.tarn.input.write.WriteRules.Mode;
-import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
-import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -60,21 +55,6 @@ final class WriteFlags {
     String id;
 
     WriteRules rules() {
-        boolean merges = !add.isEmpty() || !append.isEmpty();
-        require(
-                Booleans.countTrue(merge || merges, replace, delete) <= 1,
-                "Give only one of --replace, --delete, and --merge with its --add and --append");
-        require(
-                append.isEmpty() ? keepLast == 0 : keepLast >= 1 && keepLast <= Limits.KEEP_LAST,
-                "--append goes with --keep-last, from 1 to " + Limits.KEEP_LAST);
-        require(at == null || merges, "--at goes with --add or --append");
-        Mode mode = merge || merges ? Mode.MERGE : replace ? Mode.REPLACE : delete ? Mode.DELETE : Mode.WHOLE;
-        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf);
-    }
-
-    private static void require(boolean holds, String rule) {
-        if (!holds) {
-            throw new TarnException(ErrorCode.INVALID, rule);
-        }
+        return WriteRules.of(merge, replace, delete, add, append, keepLast, at, id, deleteIf);
     }
 }

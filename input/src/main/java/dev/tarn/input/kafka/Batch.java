@@ -1,9 +1,9 @@
 package dev.tarn.input.kafka;
 
-import dev.tarn.input.write.Change;
-import dev.tarn.input.write.Change.Kind;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.Limits;
+import dev.tarn.push.write.Change;
+import dev.tarn.push.write.Change.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;

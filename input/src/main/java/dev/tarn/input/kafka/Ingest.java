@@ -4,11 +4,11 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.google.common.base.Throwables;
 import dev.tarn.client.TarnClient;
-import dev.tarn.input.write.WriteRules;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.WriteRules;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

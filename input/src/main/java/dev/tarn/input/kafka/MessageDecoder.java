@@ -2,11 +2,11 @@ package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
-import dev.tarn.input.write.Change;
-import dev.tarn.input.write.RowWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.Change;
+import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;

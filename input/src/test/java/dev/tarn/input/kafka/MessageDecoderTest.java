@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.input.kafka.Ingest.KeyFormat;
-import dev.tarn.input.write.RowWrites;
-import dev.tarn.input.write.WriteRules;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.WriteRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.SchemaBuilder;

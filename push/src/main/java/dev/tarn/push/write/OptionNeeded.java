@@ -1,4 +1,4 @@
-package dev.tarn.input.write;
+package dev.tarn.push.write;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;

@@ -1,4 +1,4 @@
-package dev.tarn.input.write;
+package dev.tarn.push.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.protocol.ErrorCode;
@@ -18,12 +18,7 @@ final class Cells {
     private Cells() {}
 
     static boolean isNull(@Nullable Object cell) {
-        return switch (cell) {
-            case null -> true;
-            case JsonNode node -> node.isNull();
-            case Typed typed -> typed.value() == null;
-            default -> false;
-        };
+        return cell == null || (cell instanceof JsonNode node ? node.isNull() : plain(cell) == null);
     }
 
     /** Text or an integer. */
@@ -52,17 +47,17 @@ final class Cells {
 
     /** The items to append to a list of the given type. A cell holds several, or just one. */
     static Object items(Object cell, Schema list) {
-        boolean isOne = switch (cell) {
-            case Typed typed -> depth(typed.type()) < depth(list);
-            case Untyped text when text.textValue().startsWith("[") -> isOne(Json.parse(text.textValue()), list);
-            case JsonNode node -> isOne(node, list);
-            default -> true;
-        };
-        return isOne ? List.of(cell) : cell;
+        return isOne(cell, list) ? List.of(cell) : cell;
     }
 
-    private static boolean isOne(JsonNode cell, Schema list) {
-        return !cell.isArray() || (!cell.isEmpty() && depth(cell) < depth(list));
+    private static boolean isOne(Object cell, Schema list) {
+        if (cell instanceof Typed typed) {
+            return depth(typed.type()) < depth(list);
+        }
+        if (cell instanceof Untyped text && text.textValue().startsWith("[")) {
+            return isOne(Json.parse(text.textValue()), list);
+        }
+        return !(cell instanceof JsonNode node && node.isArray()) || (!node.isEmpty() && depth(node) < depth(list));
     }
 
     private static @Nullable Object plain(Object cell) {

@@ -1,4 +1,4 @@
-package dev.tarn.input.write;
+package dev.tarn.push.write;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -6,12 +6,12 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.MapMaker;
 import dev.tarn.client.Write;
-import dev.tarn.input.write.WriteRules.Mode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.WriteRules.Mode;
 import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
@@ -115,7 +115,7 @@ public final class RowWrites {
         if (!lacking.isEmpty()) {
             if (hasFields(cells)) {
                 // A misspelt or ill-typed column is the better thing to report.
-                var _ = fields.update(codec);
+                var unused = fields.update(codec);
             }
             throw new OptionNeeded("the row lacks " + Ascii.truncate(lacking.toString(), 200, "...]") + ". Add --merge"
                     + " to keep the values of such columns, or --replace to give them their defaults, or null");
@@ -211,24 +211,20 @@ public final class RowWrites {
         if (apart.isEmpty()) {
             return row;
         }
-        return switch (row) {
-            case Row.Json json -> {
-                ObjectNode rest = JsonNodeFactory.instance.objectNode();
-                json.fields().forEachEntry((name, cell) -> {
-                    if (!apart.contains(spelling(name))) {
-                        rest.set(name, cell);
-                    }
-                });
-                yield new Row.Json(rest);
-            }
-            case Row.Avro avro -> {
-                Schema schema = withoutApart.computeIfAbsent(avro.fields().getSchema(), this::withoutApart);
-                GenericRecord rest = new GenericData.Record(schema);
-                schema.getFields()
-                        .forEach(field -> rest.put(field.pos(), avro.fields().get(field.name())));
-                yield new Row.Avro(rest);
-            }
-        };
+        if (row instanceof Row.Json json) {
+            ObjectNode rest = JsonNodeFactory.instance.objectNode();
+            json.fields().forEachEntry((name, cell) -> {
+                if (!apart.contains(spelling(name))) {
+                    rest.set(name, cell);
+                }
+            });
+            return new Row.Json(rest);
+        }
+        GenericRecord fields = ((Row.Avro) row).fields();
+        Schema schema = withoutApart.computeIfAbsent(fields.getSchema(), this::withoutApart);
+        GenericRecord rest = new GenericData.Record(schema);
+        schema.getFields().forEach(field -> rest.put(field.pos(), fields.get(field.name())));
+        return new Row.Avro(rest);
     }
 
     private Schema withoutApart(Schema row) {

@@ -1,4 +1,4 @@
-package dev.tarn.input.write;
+package dev.tarn.push.write;
 
 import dev.tarn.client.Write;
 import dev.tarn.proto.FieldUpdates;

@@ -1,4 +1,4 @@
-package dev.tarn.input.kafka;
+package dev.tarn.push.write;
 
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
-import dev.tarn.input.write.Change;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
@@ -26,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a stretch of a dataset's stream log, to find which of some writes counted. It needs the read right. */
-final class CountedWrites {
+public final class CountedWrites {
     private static final long LOG_TIMEOUT_S = 60;
     /** Append times can step back where a partition changes its leader. */
     private static final long CLOCK_SLACK_MS = 10_000;
@@ -49,7 +48,8 @@ final class CountedWrites {
     }
 
     /** Throws NOT_FOUND if that stretch has been trimmed away. */
-    static Predicate<Change> find(TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs) {
+    public static Predicate<Change> find(
+            TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs) {
         int partitions = dataset.getSpec().getPartitions();
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         CountedWrites search = new CountedWrites(client, Topic.stream(dataset), untilMs);
@@ -81,7 +81,7 @@ final class CountedWrites {
                     throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer");
                 }
                 records.forEach(this::take);
-                LogRecord last = records.getLast();
+                LogRecord last = records.get(records.size() - 1);
                 next = last.appendTimeMs() > untilMs + CLOCK_SLACK_MS ? to : last.offset() + 1;
             }
         }

@@ -1,0 +1,76 @@
+package dev.tarn.push.write;
+
+import com.google.common.primitives.Booleans;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import java.io.Serializable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How rows become streamed writes. Names are those of the rows' columns.
+ *
+ * @param add columns of amounts to add
+ * @param append columns of items to append, to lists that keep their {@code keepLast}
+ * @param at the event time of those
+ * @param id by which a repeat is known
+ * @param deleteIf a boolean that makes the row a delete
+ */
+public record WriteRules(
+        Mode mode,
+        List<String> add,
+        List<String> append,
+        int keepLast,
+        @Nullable String at,
+        @Nullable String id,
+        @Nullable String deleteIf)
+        implements Serializable {
+    public static final WriteRules WHOLE_ROWS = new WriteRules(Mode.WHOLE, List.of(), List.of(), 0, null, null, null);
+
+    /** What a row's other columns do. */
+    public enum Mode {
+        /** They are the whole value, and must all be there. */
+        WHOLE,
+        /** They are set, and those that the row lacks keep their values. */
+        MERGE,
+        /** They are the whole value, and those that the row lacks take their defaults, or null. */
+        REPLACE,
+        /** Nothing, but for the order column: the key is deleted. */
+        DELETE
+    }
+
+    /** From a user's options. Throws if they contradict each other. */
+    public static WriteRules of(
+            boolean merge,
+            boolean replace,
+            boolean delete,
+            List<String> add,
+            List<String> append,
+            int keepLast,
+            @Nullable String at,
+            @Nullable String id,
+            @Nullable String deleteIf) {
+        boolean merges = !add.isEmpty() || !append.isEmpty();
+        require(
+                Booleans.countTrue(merge || merges, replace, delete) <= 1,
+                "Give only one of --replace, --delete, and --merge with its --add and --append");
+        require(
+                append.isEmpty() ? keepLast == 0 : keepLast >= 1 && keepLast <= Limits.KEEP_LAST,
+                "--append goes with --keep-last, from 1 to " + Limits.KEEP_LAST);
+        require(at == null || merges, "--at goes with --add or --append");
+        Mode mode = merge || merges ? Mode.MERGE : replace ? Mode.REPLACE : delete ? Mode.DELETE : Mode.WHOLE;
+        return new WriteRules(mode, add, append, keepLast, at, id, deleteIf);
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new TarnException(ErrorCode.INVALID, rule);
+        }
+    }
+
+    /** Whether every column is a field of the value, so that a typed input's new ones can join the schema. */
+    public boolean hasOnlyFields() {
+        return mode != Mode.DELETE && add.isEmpty() && append.isEmpty() && id == null && deleteIf == null;
+    }
+}
