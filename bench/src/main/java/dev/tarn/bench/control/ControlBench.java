@@ -5,6 +5,7 @@ import static dev.tarn.bench.control.Plane.REGION;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.bench.Cpu;
+import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLog;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,7 +43,8 @@ public final class ControlBench implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(10);
     private static final int TRIALS = 3;
     private static final int LOST_ONE_IN = 10;
-    private static final int CREATED_TOGETHER = 25;
+    private static final int SMALL_DATASETS = 200;
+    private static final int CREATED_TOGETHER = 10;
     private static final int REPLICAS = 3;
 
     /**
@@ -133,13 +136,22 @@ public final class ControlBench implements AutoCloseable {
                 .setName(plane.nodes(Role.SERVER).getFirst().name())
                 .setDrained(true);
         datasets.append(Stream.of(Command.newBuilder().setDrainServer(drain)));
-        for (int created = 0; created < Datasets.SMALL_DATASETS; created += CREATED_TOGETHER) {
-            awaitServed(datasets.createSmall(created, CREATED_TOGETHER));
-        }
+        createSmallDatasets();
         Stopwatch watch = Stopwatch.createStarted();
         awaitServed(datasets.createLarge());
         note("The large dataset is placed and served", seconds(watch), "s");
         holdPush();
+    }
+
+    private void createSmallDatasets() {
+        Stopwatch watch = Stopwatch.createStarted();
+        for (int created = 0; created < SMALL_DATASETS; created += CREATED_TOGETHER) {
+            List<CompletableFuture<Long>> offsets = IntStream.range(created, created + CREATED_TOGETHER)
+                    .mapToObj(i -> plane.createDataset("small-" + i, Datasets.LARGE_ID + 1 + i))
+                    .toList();
+            awaitServed(offsets.stream().mapToLong(TarnClient::await).max().orElseThrow());
+        }
+        note(SMALL_DATASETS + " datasets are created with the defaults", seconds(watch), "s");
     }
 
     private void holdPush() {
@@ -224,8 +236,18 @@ public final class ControlBench implements AutoCloseable {
         Predicate<Placement> planned = line -> line.getReplicasList().stream().noneMatch(removed::contains);
         awaitLines("a plan", planned);
         target("From their removal until rebuilds are planned", seconds(watch), "s", 1);
-        Histogram reads = readUntil(() -> lines().allMatch(line -> line.getReplicasCount() == REPLICAS));
+        Histogram reads = new Histogram(2);
+        // The budget spreads rebuilds out, the more so the fewer servers there are. Only a standstill is a failure.
+        while (missingReplicas() > 0) {
+            long missing = missingReplicas();
+            reads.add(readUntil(() -> missingReplicas() < missing));
+        }
         noteChurn(since(before), idle, reads);
+    }
+
+    private long missingReplicas() {
+        return lines().mapToLong(line -> Math.max(0, REPLICAS - line.getReplicasCount()))
+                .sum();
     }
 
     private void noteChurn(Usage used, Usage idle, Histogram reads) {

@@ -16,21 +16,18 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The records of one large dataset and many small ones. They go straight to the control log: a controller would first
- * create their topics, and three brokers on one disk can't hold 35,000 partitions.
+ * The records of the large dataset. They go straight to the control log: a controller would first create its topics,
+ * and three brokers on one disk can't hold 33,000 partitions.
  */
 final class Datasets {
     static final String LARGE = "large";
-    static final int SMALL_DATASETS = 200;
     static final long LARGE_ID = 1;
     static final long STREAM_POSITION = 1_000_000_000;
     static final long PARTITION_BYTES = 4L << 30;
 
-    private static final int SMALL_PARTITIONS = 12;
     private static final long FIRST_PUSH_ID = 1_000;
 
     private final Log log;
@@ -51,21 +48,9 @@ final class Datasets {
         return appends.stream().mapToLong(TarnClient::await).max().orElseThrow() + 1;
     }
 
-    long createSmall(int from, int count) {
-        return append(IntStream.range(from, from + count)
-                .mapToObj(i -> create("small-" + i, LARGE_ID + 1 + i, SMALL_PARTITIONS)));
-    }
-
     long createLarge() {
-        return append(Stream.of(create(LARGE, LARGE_ID, partitions)));
-    }
-
-    private static Command.Builder create(String name, long id, int partitions) {
-        return Command.newBuilder()
-                .setDataset(name)
-                .setDatasetId(id)
-                .setCreateDataset(CreateDataset.newBuilder()
-                        .setSpec(DatasetSpec.newBuilder().setPartitions(partitions)));
+        return append(Stream.of(large().setCreateDataset(CreateDataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder().setPartitions(partitions)))));
     }
 
     /** Seals a push to the large dataset, and holds it. */

@@ -5,7 +5,11 @@ import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.NodeOptions;
 import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -17,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The real processes: a log node and two controllers in each region, and one server. It follows their state. */
@@ -77,6 +82,19 @@ final class Plane implements AutoCloseable {
             throw new TarnException(ErrorCode.UNAVAILABLE, "The log and the controllers didn't become ready");
         }
         follower.start();
+    }
+
+    /** Has the active controller create a dataset with the defaults, and its topic. Gives the offset after its record. */
+    CompletableFuture<Long> createDataset(String name, long id) {
+        Command.Builder create = Command.newBuilder()
+                .setDataset(name)
+                .setDatasetId(id)
+                .setCreateDataset(CreateDataset.getDefaultInstance());
+        return sockets.call(
+                        activeController().config().address(),
+                        Call.newBuilder().setCommand(create).build(),
+                        READY_TIMEOUT.toMillis())
+                .thenApply(Reply::getCommandOffset);
     }
 
     ClusterConfig config() {
