@@ -178,10 +178,11 @@ class Calls(Generic[V]):
         *,
         order_by: str | None = None,
         partitions: int | None = None,
+        place_by: Sequence[str] | None = None,
     ) -> Call[None]:
         """Creates the dataset, or gives the one that exists this Avro schema. One of bytes has None for its key."""
         body = {"key": key, "bytes": key is None, "schema": schema, "order_by": order_by, "partitions": partitions}
-        return Call(self.name, "define", body, lambda reply: None)
+        return Call(self.name, "define", {**body, "place_by": place_by}, lambda reply: None)
 
     def drop(self) -> Call[None]:
         """Deletes the dataset and all its data, for good."""

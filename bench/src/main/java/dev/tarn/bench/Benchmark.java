@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.averagingLong;
 import com.google.common.base.Stopwatch;
 import dev.tarn.bench.Workload.Event;
 import dev.tarn.local.LocalNode;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -87,7 +88,7 @@ public final class Benchmark {
         String dataset = "bench-" + UUID.randomUUID();
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, clients, servers);
                 FreshnessProbe probe = new FreshnessProbe(cluster, dataset)) {
-            target.createFor(workload);
+            target.create(workload, DatasetSpec.newBuilder());
             try {
                 return new Benchmark(workload, target, progress).run(probe);
             } finally {

@@ -1,5 +1,6 @@
 package dev.tarn.bench;
 
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.PushResult;
 import java.time.Duration;
@@ -31,7 +32,7 @@ public record SharedRun(
     public static PushResult push(Workload workload, ClusterConfig cluster, String region, String dataset) {
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, 0, List.of())) {
             if (!target.exists()) {
-                target.createFor(workload);
+                target.create(workload, DatasetSpec.newBuilder());
             }
             return target.push(new Corpus(workload), ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
         }

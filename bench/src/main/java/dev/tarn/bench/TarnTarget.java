@@ -70,11 +70,13 @@ public final class TarnTarget implements Target, AutoCloseable {
         }
     }
 
-    void createFor(Workload workload) {
+    /** Creates a dataset that can hold the workload's rows, with these further settings. */
+    public void create(Workload workload, DatasetSpec.Builder spec) {
+        spec.setPartitions(workload.partitions());
         if (workload.byPrefix()) {
-            create(PrefixRows.SPEC.toBuilder().setPartitions(workload.partitions()), PrefixRows.SCHEMA);
+            create(spec.mergeFrom(PrefixRows.SPEC), PrefixRows.SCHEMA);
         } else {
-            create(workload.partitions());
+            create(spec, null);
         }
     }
 

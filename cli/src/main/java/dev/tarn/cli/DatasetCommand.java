@@ -11,6 +11,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Quota;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -21,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -157,13 +157,10 @@ final class DatasetCommand {
             if (bytes && schema != null) {
                 throw wrongUsage("A dataset of opaque bytes takes no --schema");
             }
-            if (Collections.indexOfSubList(keyColumns, placeBy) != 0) {
-                throw wrongUsage("--place-by takes the leading columns of --key, in their order");
-            }
             DatasetSpec.Builder spec = DatasetSpec.newBuilder()
                     .setName(name)
                     .addAllKeyColumns(keyColumns)
-                    .setPlacingColumns(placeBy.equals(keyColumns) ? 0 : placeBy.size())
+                    .setPlacingColumns(checkUsage(() -> KeyPlacement.columns(keyColumns, placeBy)))
                     .setReplicas(replicas)
                     .setExpectedBytes(size)
                     .setExpectedKeysPerSecond(reads)

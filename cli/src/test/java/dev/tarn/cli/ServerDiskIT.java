@@ -20,6 +20,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.ServerNode;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
@@ -33,6 +34,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -186,6 +188,27 @@ class ServerDiskIT {
         soon().until(() -> Stream.of("east", "central", "west")
                 .allMatch(name -> state(name).equals("healthy")));
         assertBystanderGoesOn("after a large push");
+        delete(dataset);
+    }
+
+    @Test
+    void aPushWithAHugePrefixIsAbortedBeforeItFillsTheServers() {
+        cluster.tarn("dataset", "create", "placed", "--key", "member,item", "--place-by", "member");
+        Dataset dataset = await(client.admin().addSchema("placed", """
+                {"type": "record", "name": "R", "fields": [{"name": "member", "type": "long"},
+                  {"name": "item", "type": "long"}, {"name": "v", "type": "bytes"}]}"""));
+        PushJob job = await(PushJob.begin(client, "placed", AsOf.NOW, 0));
+        TaskWriter task = job.newTask(8 << 20);
+        // Two thirds of the disk: it would fit, but no second version beside it.
+        for (int item = 0; item < DISK_BYTES * 2 / 3 / LARGE_BYTES; item++) {
+            byte[] row = DatasetCodec.of(dataset).values().fromJava(Map.of("v", large(item)));
+            task.putAsync(bytes("7," + item), row)
+                    .exceptionally(aborted -> null)
+                    .join();
+        }
+        assertThatThrownBy(() -> await(job.awaitDone())).hasMessageContaining("One value of member has too many rows");
+        assertBystanderGoesOn("after a huge prefix");
+        soon().until(() -> files(dataset).noneMatch(file -> file.endsWith("blocks")));
         delete(dataset);
     }
 

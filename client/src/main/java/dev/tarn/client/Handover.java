@@ -7,7 +7,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -34,7 +34,7 @@ final class Handover {
 
     private static final int REPLICA_WAIT_MS = 500;
 
-    private record Place(String name, long datasetId, int partition, int partitions) {}
+    private record Place(String name, long datasetId, int partition, KeyPlacement placement) {}
 
     private static final class Round {
         final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -60,7 +60,7 @@ final class Handover {
     synchronized CompletableFuture<Void> await(Dataset dataset, int partition, long position) {
         DatasetSpec spec = dataset.getSpec();
         Round round = gathering.computeIfAbsent(
-                new Place(spec.getName(), dataset.getId(), partition, spec.getPartitions()), this::open);
+                new Place(spec.getName(), dataset.getId(), partition, KeyPlacement.of(spec)), this::open);
         round.position = Math.max(round.position, position);
         return round.done.exceptionally(failure -> {
             throw new TarnException(
@@ -121,7 +121,7 @@ final class Handover {
     private static byte[] anyKeyOf(Place place) {
         for (int candidate = -1; ; candidate--) {
             byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(candidate).array();
-            if (KeyHash.partition(KeyHash.of(key), place.partitions()) == place.partition()) {
+            if (place.placement().partition(key) == place.partition()) {
                 return key;
             }
         }

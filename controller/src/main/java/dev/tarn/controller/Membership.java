@@ -301,6 +301,12 @@ final class Membership {
                 && member.report.getReplicasList().stream().anyMatch(ReplicaReport::getOutOfRoom);
     }
 
+    /** 0 for a server that hasn't reported. */
+    long freeDiskBytes(String server) {
+        Member member = members.get(server);
+        return member == null || member.report == null ? 0 : member.report.getFreeDiskBytes();
+    }
+
     boolean holds(String server, long datasetId, int partition, long pushId) {
         return replica(server, datasetId, partition).getReadyPushesList().contains(pushId);
     }

@@ -57,6 +57,7 @@ final class RegionManager {
     private final ReplicaWatch replicas;
     private final Progress progress;
     private final Pushes pushes;
+    private final HugePrefixes hugePrefixes;
     private final Janitor janitor;
     private final Upgrade upgrade;
     private final Census census;
@@ -90,6 +91,7 @@ final class RegionManager {
         replicas = new ReplicaWatch(term.region(), membership, startedMs);
         progress = new Progress(term.region(), membership);
         pushes = new Pushes(term, log);
+        hugePrefixes = new HugePrefixes(term.region(), membership);
         this.janitor = janitor;
         upgrade = new Upgrade(term, log, startedMs);
         census = new Census(term.region(), membership);
@@ -160,6 +162,7 @@ final class RegionManager {
         if (nowMs >= nextHeartbeatMs) {
             nextHeartbeatMs = Math.max(nextHeartbeatMs + States.HEARTBEAT_MS, nowMs);
             heartbeat();
+            hugePrefixes.find(log.state()).forEach(pushes::failed);
             reviewSoon();
         }
         janitor.tick();

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaReport;
@@ -19,6 +21,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,28 @@ class ShortagesTest {
 
         report("west", replica -> replica.setOutOfRoom(true));
         assertThat(cluster.dataset().getPushes(0).getFailure().getMessage()).contains("east, west have no room");
+    }
+
+    @Test
+    void aPushIsAbortedOnceOnePrefixTakesMoreDiskThanItLeaves() {
+        DatasetSpec.Builder spec = DatasetSpec.newBuilder()
+                .addAllKeyColumns(List.of("member", "item"))
+                .setPlacingColumns(1);
+        Command.Builder placed = Command.newBuilder().setDataset("placed").setDatasetId(78);
+        cluster.run(placed.setCreateDataset(CreateDataset.newBuilder().setSpec(spec)));
+        cluster.run(placed.setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        Supplier<Push> push = () -> cluster.state().getDatasetsOrThrow("placed").getPushes(0);
+        long free = 1 << 30;
+
+        report("", replica -> replica.putPushBytes(1, 2 * free));
+        assertThat(push.get().getStage()).as("Large and even").isEqualTo(Push.Stage.WRITING);
+        report("", replica -> replica.putPushBytes(1, replica.getPartition() == 5 ? free / 2 : 1));
+        assertThat(push.get().getStage()).as("Uneven and small").isEqualTo(Push.Stage.WRITING);
+
+        report("", replica -> replica.putPushBytes(1, replica.getPartition() == 5 ? 2 * free : 1));
+        assertThat(push.get().getFailure().getMessage())
+                .contains("One value of member has too many rows", "Partition 5 has reached 2048 MiB");
+        assertThat(States.healthyRegions(cluster.state())).hasSize(3);
     }
 
     @Test

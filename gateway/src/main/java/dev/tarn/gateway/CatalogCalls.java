@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.records.Json;
 import dev.tarn.security.Caller;
 import dev.tarn.security.Right;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 record CatalogCalls(Catalog catalog, Caller caller) {
     CompletableFuture<Json.Content> define(String dataset, JsonNode json) {
         caller.require(Right.ADMIN, dataset);
-        JsonObject body = new JsonObject(json, "key", "bytes", "schema", "partitions", "order_by");
+        JsonObject body = new JsonObject(json, "key", "bytes", "schema", "partitions", "order_by", "place_by");
         List<String> key = body.has("key") ? body.texts("key") : List.of();
         if (body.flag("bytes") != key.isEmpty()) {
             throw Inputs.invalid("Give either \"key\" with its columns, or \"bytes\": true");
@@ -20,6 +21,7 @@ record CatalogCalls(Catalog catalog, Caller caller) {
         DatasetSpec spec = DatasetSpec.newBuilder()
                 .setName(dataset)
                 .addAllKeyColumns(key)
+                .setPlacingColumns(body.has("place_by") ? KeyPlacement.columns(key, body.texts("place_by")) : 0)
                 .setPartitions(body.has("partitions") ? body.count("partitions") : 0)
                 .setOrderBy(body.has("order_by") ? body.text("order_by") : "")
                 .build();

@@ -2,6 +2,8 @@ package dev.tarn.protocol;
 
 import dev.tarn.proto.DatasetSpec;
 import java.io.Serializable;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Which partition of a dataset a key is in.
@@ -11,6 +13,15 @@ import java.io.Serializable;
 public record KeyPlacement(int partitions, int columns) implements Serializable {
     public static KeyPlacement of(DatasetSpec spec) {
         return new KeyPlacement(spec.getPartitions(), spec.getPlacingColumns());
+    }
+
+    /** A dataset's {@code placing_columns}, from their names. Throws INVALID unless they lead the key. */
+    public static int columns(List<String> key, List<String> placeBy) {
+        if (Collections.indexOfSubList(key, placeBy) != 0) {
+            throw new TarnException(
+                    ErrorCode.INVALID, "Rows can be placed only by the key's leading columns, in their order");
+        }
+        return placeBy.equals(key) ? 0 : placeBy.size();
     }
 
     public int partition(byte[] key) {
@@ -23,7 +34,12 @@ public record KeyPlacement(int partitions, int columns) implements Serializable 
     }
 
     private int partitionOfPrefix(byte[] bytes, int offset, int length) {
-        return KeyHash.partition(KeyHash.of(bytes, offset, prefixLength(bytes, offset, length)), partitions);
+        return KeyHash.partition(prefixHash(bytes, offset, length), partitions);
+    }
+
+    /** Of the columns that decide the key's partition. */
+    public long prefixHash(byte[] bytes, int offset, int length) {
+        return KeyHash.of(bytes, offset, prefixLength(bytes, offset, length));
     }
 
     /** A composite key's columns are joined by commas, and a backslash escapes the byte after it. */

@@ -74,8 +74,12 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     Answer post(String region, String path, String body) {
+        return send("POST", region, path, body);
+    }
+
+    Answer send(String method, String region, String path, String body) {
         HttpRequest request = HttpRequest.newBuilder(cluster.gateway(region).resolve("/v1/datasets/" + path))
-                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
                 .build();
         HttpResponse<byte[]> response =
                 HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();

@@ -80,6 +80,19 @@ final class BatchRead {
         dataset = found;
     }
 
+    /** For {@link HotPrefix}. A request counts as of one prefix if its first and last keys share it. */
+    long prefix() {
+        if (source().placement().columns() == 0 || request.count() == 0) {
+            return HotPrefix.NONE;
+        }
+        long hash = prefixHash(0);
+        return hash == prefixHash(request.count() - 1) ? hash + request.datasetId() : HotPrefix.NONE;
+    }
+
+    private long prefixHash(int key) {
+        return source().placement().prefixHash(request.keyBytes(), request.keyOffset(key), request.keyLength(key));
+    }
+
     /** Decides which keys can be answered here, and adds them to the look-ups. */
     void admit(long nowMs) {
         DatasetView found = source();

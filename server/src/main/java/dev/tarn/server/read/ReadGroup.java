@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.net.Shedder;
 import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.server.replica.Catalog;
@@ -24,6 +25,7 @@ final class ReadGroup {
 
     final LookupBatch lookups = new LookupBatch();
     final EntryCopier copier = new EntryCopier(lookups);
+    final HotPrefix hotPrefix = new HotPrefix(Shedder::queueNanos);
 
     /** When the first member came. */
     long startNanos;

@@ -91,6 +91,9 @@ public final class ReadService implements GetService {
             if (!quotas.admit(read.dataset(), loop)) {
                 throw shed("The dataset is over its read quota");
             }
+            if (!group.hotPrefix.admit(read.prefix(), read.keys(), group.startMs)) {
+                throw shed("These keys' prefix is read so often that it holds up other reads, so it is limited");
+            }
             read.admit(group.startMs);
         } catch (RuntimeException e) {
             group.remove(group.size() - 1);

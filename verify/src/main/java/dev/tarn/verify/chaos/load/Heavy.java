@@ -43,7 +43,7 @@ final class Heavy implements AutoCloseable {
         this.name = name;
         corpus = new Corpus(data);
         target = new TarnTarget(() -> connect(REGION), () -> run.bed().newLog(REGION), name, clients, servers(run));
-        target.create(spec.setPartitions(data.partitions()), null);
+        target.create(data, spec);
         run.withoutTraffic(() -> run.bed().withoutDelay(this::push));
     }
 

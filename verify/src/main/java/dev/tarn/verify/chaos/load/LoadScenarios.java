@@ -19,6 +19,7 @@ public final class LoadScenarios {
                     "Three times the load that the servers can take, beside a quiet dataset",
                     Overload::threefold),
             new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
+            new Scenario("hot-prefix", "One prefix is read far more than its replicas can take", Overload::hotPrefix),
             new Scenario("sick-server", "One server is paused, limps or dies, and reads stay quick", Tails::sickServer),
             new Scenario("level-pushes", "Resources level off over 20 pushes under a stream", Levels::pushes),
             new Scenario("level-stream", "Resources level off under a stream with no push", Levels::stream));

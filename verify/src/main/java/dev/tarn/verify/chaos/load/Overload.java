@@ -28,6 +28,9 @@ final class Overload {
     /** Under Zipf's law with this exponent, the first key is half of all. */
     private static final String HALF_ON_ONE_KEY = "skew = 1.73";
 
+    /** The first gets four fifths of the reads. */
+    private static final String TWO_PREFIXES = "by_prefix = true\nkeys = 200\nskew = 2";
+
     private static final int CLIENTS = 8;
     private static final double FIRST_RATE = 1_000;
     private static final double GROWTH = 1.3;
@@ -48,6 +51,25 @@ final class Overload {
                 "seconds = 20");
         try (Heavy hot = new Heavy(run, "hot", workload, CLIENTS / 2)) {
             hot.demandUnharmed("With a hot key", hot.finish(hot.start(workload)));
+        }
+    }
+
+    /** The servers share one core, as below. Only the popular prefix's own reads may suffer. */
+    static void hotPrefix(Run run) {
+        Workload members = Workload.of(DATA, "by_prefix = true", "skew = 0", "warmup_seconds = 5", "seconds = 20");
+        Workload others = Workload.of(DATA, "warmup_seconds = 5", "seconds = 20");
+        try (Heavy placed = new Heavy(run, "placed", members, CLIENTS);
+                Heavy quiet = new Heavy(run, "quiet", others, 1);
+                Pinning pinning = new Pinning(run)) {
+            placed.start(members.at(5 * FIRST_RATE, 10)).join();
+            run.excuse(Promise.SERVED, Heavy.REGION);
+            pinning.serversShareOneCore();
+            CompletableFuture<List<WindowReport>> bystander = quiet.start(others);
+            CompletableFuture<List<WindowReport>> otherMembers = placed.start(members);
+            run.mark("The popular prefix");
+            placed.finish(placed.start(Workload.of(DATA, TWO_PREFIXES, "reads_per_second = 40_000", "seconds = 25")));
+            placed.demandUnharmed("Other prefixes, through the same clients", placed.finish(otherMembers));
+            quiet.demandUnharmed("Another dataset", quiet.finish(bystander));
         }
     }
 
