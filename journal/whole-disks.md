@@ -34,7 +34,23 @@ copy is unsound. Here nothing is chosen: any copy that Kafka counts on will do.
 **Refusing to truncate.** Kafka logs a warning just before it truncates saved records, and a log filter that throws there
 does stop it. But that rests on a message's text and a log level, and Kafka's own mark can fall when a leader changes.
 The broker keeps its log manager in a Scala variable, so a subclass can put in its own. The compiler checks that, and
-`RefusalIT` checks that it is still called. Trims can't be hooked that way, so the leader's start is what must be proven.
+`RefusalIT` checks that it is still called.
+
+**Trims.** A follower moves its start inside the fetcher, where nothing can be overridden. At first the leader's start was proven
+instead. That left a hole: for 10 s after a trim, Kafka's renamed file excused the loss of the next segment too. Now the start may move, and
+only the destruction is guarded. The inventory's start follows the control state, the eraser follows the inventory, and the job that
+deletes segments is replaced through the log manager's scheduler. That covers leaders and strangers as well.
+
+**The last moment.** The inventory is 0.2 s behind the appends, and a follower learns a fetch late what is saved. So a leader could lose its
+last records unseen, and have its followers drop them. Syncing the stamp with each append would double the cost of a save, and a rollback would
+take the stamp along. Instead a starting holder takes whatever another holder has beyond its own end. That is safe for a whole disk, because
+any holder's log may lead. Where the two have parted, the later epoch wins. [stale-disks.md](stale-disks.md) shows that rule to be unsound for
+choosing among all copies; between two holders it can choose wrongly only if the winner was rolled back to just before it dropped a tail
+of its own, within 0.4 s of a crash of both.
+
+**Replicas that never had a lost record** answer without it until they hear from one that had it. Asking all peers before each new epoch would
+stall every failover for a silent region's timeout, and would still miss a holder that is cut off. It isn't built, since the log
+loses a record only on an operator's word, on an existing Kafka, or when no server that answers has it, and then there is nobody to ask.
 
 **Servers as witnesses.** Two disks can't tell a rollback with its witness away from the loss of a region. Servers can, and
 the control log's offset dates a disk to about a second. A voter that goes on in doubt skips 1,000 to 2,000 epochs. Otherwise its

@@ -61,6 +61,7 @@ public final class BrokerNode implements RunningNode {
     private final Thread starter;
     private final NodeParts parts;
     private final Health health;
+    private final Trims trims;
     /** For calls that read or write files. */
     private final ExecutorService fileWork = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
@@ -77,13 +78,24 @@ public final class BrokerNode implements RunningNode {
         disk = Disk.open(cluster.id(), node, files);
         timekeeper = new Timekeeper(layout, node);
         transport = new NettyTransport(cluster, 1);
+        Supplier<ClusterState> state = followState();
         if (cluster.security() != null) {
-            LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, followState()));
+            LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
         peers = new Peers(layout, node, transport);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
-        parts = new NodeParts(layout, node, disk, new NodeDir(Path.of(node.dir())), files, copies, peers, health);
+        parts = new NodeParts(
+                layout,
+                node,
+                disk,
+                new NodeDir(Path.of(node.dir())),
+                files,
+                copies,
+                peers,
+                health,
+                () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport));
+        trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,
                 this::ticked,
@@ -157,12 +169,11 @@ public final class BrokerNode implements RunningNode {
         disk.update(stamp -> stamp);
         ticker.start();
         while (true) {
-            Guard.Trust trust =
-                    new Guard(parts, () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport)).admit();
+            Guard.Trust trust = new Guard(parts).admit();
             disk.setRunning(true);
             EmbeddedKafka kafka = new EmbeddedKafka(
                     BrokerSettings.of(layout, node, files.dir(), cluster.security()), timekeeper.awaitTime());
-            KafkaRunner started = new KafkaRunner(cluster, parts, kafka);
+            KafkaRunner started = new KafkaRunner(cluster, parts, trims, kafka);
             runner = started;
             if (started.run(trust)) {
                 return;
@@ -206,7 +217,7 @@ public final class BrokerNode implements RunningNode {
             kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
                     .ifPresent(report::setMetadata);
         }
-        return request.getWantsEnds() ? report.putAllEnds(parts.copies().ends()) : report;
+        return request.getWantsEnds() ? parts.copies().addEnds(report) : report;
     }
 
     private Nothing override() {

@@ -117,7 +117,6 @@ final class BrokerSettings {
         set("log.index.size.max.bytes", INDEX_BYTES);
         set("log.retention.check.interval.ms", 10_000);
         set("log.initial.task.delay.ms", 10_000);
-        // Until then the renamed file shows that the segment was trimmed and not lost.
         set("log.segment.delete.delay.ms", 10_000);
         // No topic is compacted, and the cleaner would take 128 MiB of heap.
         set("log.cleaner.dedupe.buffer.size", 2 << 20);

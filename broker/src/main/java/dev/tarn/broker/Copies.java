@@ -1,11 +1,14 @@
 package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Condition;
+import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inspector;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
+import dev.tarn.broker.copy.Tail;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskPhase;
+import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.ReadCopy;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -28,6 +31,7 @@ final class Copies {
     private final KafkaFiles files;
     private final Supplier<Optional<List<UnifiedLog>>> openLogs;
     private final Map<TopicPartition, Condition> inspected = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Integer> lastEpochs = new ConcurrentHashMap<>();
 
     Copies(Disk disk, KafkaFiles files, Supplier<Optional<List<UnifiedLog>>> openLogs) {
         this.disk = disk;
@@ -43,7 +47,7 @@ final class Copies {
         inspected.clear();
         all.parallelStream().forEach(partition -> {
             try {
-                note(partition, Inspector.inspect(files.copy(partition), inventory.get(partition)));
+                inspect(partition, inventory);
             } catch (IOException failure) {
                 note(partition, new Condition.Lacking("it can't be read: " + failure));
             }
@@ -51,9 +55,16 @@ final class Copies {
     }
 
     void inspect(TopicPartition partition) throws IOException {
-        note(
-                partition,
-                Inspector.inspect(files.copy(partition), disk.inventory().get(partition)));
+        inspect(partition, disk.inventory());
+    }
+
+    private void inspect(TopicPartition partition, Inventory inventory) throws IOException {
+        CopyFolder folder = files.copy(partition);
+        Condition found = Inspector.inspect(folder, inventory.get(partition));
+        if (found instanceof Condition.Whole whole) {
+            lastEpochs.put(partition, folder.epochAt(whole.end() - 1));
+        }
+        note(partition, found);
     }
 
     void note(TopicPartition partition, Condition condition) {
@@ -72,23 +83,34 @@ final class Copies {
         return inspected.getOrDefault(partition, new Condition.Empty());
     }
 
-    /** Notes the trims that the inventory had missed, since Kafka is about to delete the signs of them. */
-    void noteStarts() throws IOException {
-        disk.updateInventory(inventory -> {
-            Map<TopicPartition, Held> held = new HashMap<>(inventory.copies());
-            held.replaceAll((partition, range) -> inspected.get(partition) instanceof Condition.Whole whole
-                    ? new Held(range.topicId(), whole.start(), Math.max(whole.start(), range.end()))
-                    : range);
-            return new Inventory(held);
-        });
+    /** Of a copy that the broker has not yet opened, and that is whole or empty. */
+    Tail tail(TopicPartition partition) {
+        return inspected.get(partition) instanceof Condition.Whole whole
+                ? new Tail(lastEpochs.getOrDefault(partition, Tail.NO_EPOCH), whole.end())
+                : Tail.EMPTY;
+    }
+
+    DiskReport.Builder addEnds(DiskReport.Builder report) {
+        disk.inventory().copies().forEach((partition, held) -> report.putEnds(partition.toString(), held.end()));
+        Map<TopicPartition, Tail> tails = new HashMap<>();
+        openLogs.get()
+                .ifPresentOrElse(
+                        logs -> logs.forEach(log -> {
+                            long end = log.logEndOffset();
+                            int epoch = log.leaderEpochCache()
+                                    .epochForOffset(end - 1)
+                                    .orElse(Tail.NO_EPOCH);
+                            tails.put(log.topicPartition(), new Tail(epoch, end));
+                        }),
+                        () -> current().keySet().forEach(partition -> tails.put(partition, tail(partition))));
+        tails.forEach((partition, tail) ->
+                report.putEnds(partition.toString(), tail.end()).putLastEpochs(partition.toString(), tail.epoch()));
+        return report;
     }
 
     /** By folder. For a damaged copy, where it once ended at least. */
     Map<String, Long> ends() {
-        Map<String, Long> ends = new HashMap<>();
-        disk.inventory().copies().forEach((partition, held) -> ends.put(partition.toString(), held.end()));
-        current().forEach((partition, whole) -> ends.put(partition.toString(), whole.end()));
-        return ends;
+        return addEnds(DiskReport.newBuilder()).getEndsMap();
     }
 
     private Map<TopicPartition, Condition.Whole> current() {

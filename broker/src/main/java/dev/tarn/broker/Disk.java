@@ -22,12 +22,14 @@ final class Disk {
     private final StampFile file;
     private final Map<String, Long> witnessed;
     private volatile DiskStamp stamp;
+    private volatile Inventory inventory;
     private volatile boolean copied;
     private volatile boolean running;
 
     private Disk(StampFile file, DiskStamp stamp) {
         this.file = file;
         this.stamp = stamp;
+        this.inventory = Inventory.parse(stamp.getInventory());
         this.copied = stamp.getPhase() == DiskPhase.DISK_COPIED;
         this.witnessed = new ConcurrentHashMap<>(stamp.getWitnessedMap());
     }
@@ -92,7 +94,7 @@ final class Disk {
     }
 
     Inventory inventory() {
-        return Inventory.parse(stamp.getInventory());
+        return inventory;
     }
 
     void updateInventory(UnaryOperator<Inventory> change) throws IOException {
@@ -104,6 +106,7 @@ final class Disk {
         DiskStamp next =
                 change.apply(stamp.toBuilder().putAllWitnessed(witnessed)).build();
         file.write(next);
+        inventory = Inventory.parse(next.getInventory());
         stamp = next;
         copied = copied && next.getPhase() != DiskPhase.DISK_LOST;
     }

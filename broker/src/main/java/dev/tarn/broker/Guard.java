@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -39,11 +38,9 @@ final class Guard {
     private final NodeParts node;
     private final Disk disk;
     private final KafkaFiles files;
-    private final Supplier<Testimony> servers;
 
-    Guard(NodeParts node, Supplier<Testimony> servers) {
+    Guard(NodeParts node) {
         this.node = node;
-        this.servers = servers;
         disk = node.disk();
         files = node.files();
     }
@@ -133,7 +130,6 @@ final class Guard {
             Utils.delete(files.dir().toFile());
             disk.update(stamp -> stamp.setInventory(DiskInventory.getDefaultInstance()));
         }
-        node.copies().noteStarts();
         files.format(Map.of());
         disk.update(stamp -> afterLoss(stamp).setPhase(DiskPhase.DISK_REPLACED));
     }
@@ -146,7 +142,7 @@ final class Guard {
     }
 
     private Optional<String> askServers() {
-        Testimony testimony = servers.get();
+        Testimony testimony = node.servers().get();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
         node.peers().askForEnds().values().stream()
                 .filter(Judge::remembers)

@@ -7,19 +7,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ScheduledFuture;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
 import org.apache.kafka.storage.internals.log.LogCleaner;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
- * Kafka's broker, with a log manager that asks before it truncates. Kafka has no hook for that, but it keeps the manager
+ * Kafka's broker, with a log manager that asks before it truncates or deletes. Kafka has no hook for that, but it keeps the manager
  * in a Scala variable, whose setter can be overridden. {@code RefusalIT} fails if a new Kafka goes round it.
  */
 final class GuardedBroker extends BrokerServer {
@@ -29,6 +31,9 @@ final class GuardedBroker extends BrokerServer {
 
         /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
         void checkTruncation(UnifiedLog log, long offset);
+
+        /** Whether Kafka may delete the segments that it takes for trimmed or expired. */
+        boolean mayDeleteSegments(UnifiedLog log);
     }
 
     private final OptionalLong wholeSince;
@@ -66,6 +71,48 @@ final class GuardedBroker extends BrokerServer {
         ((GuardedLogs) logManager()).truncateAnyway(partition, offset);
     }
 
+    /** Puts another job in the place of the one that deletes segments. {@code LostLogIT} fails if its name changes. */
+    private final class GuardedScheduler implements Scheduler {
+        private final Scheduler stock;
+
+        GuardedScheduler(Scheduler stock) {
+            this.stock = stock;
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(String name, Runnable task, long delayMs, long periodMs) {
+            return stock.schedule(
+                    name, name.equals("kafka-log-retention") ? this::deleteSegments : task, delayMs, periodMs);
+        }
+
+        private void deleteSegments() {
+            try {
+                for (UnifiedLog log : logManager().allLogs()) {
+                    if (!log.config().compact && rules.mayDeleteSegments(log)) {
+                        log.deleteOldSegments();
+                    }
+                }
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+
+        @Override
+        public void startup() {
+            stock.startup();
+        }
+
+        @Override
+        public void shutdown() throws InterruptedException {
+            stock.shutdown();
+        }
+
+        @Override
+        public void resizeThreadPool(int size) {
+            stock.resizeThreadPool(size);
+        }
+    }
+
     private final class GuardedLogs extends LogManager {
         GuardedLogs(KafkaConfig config, LogManager stock) throws IOException {
             super(
@@ -82,7 +129,7 @@ final class GuardedBroker extends BrokerServer {
                     stock.maxTransactionTimeoutMs(),
                     stock.producerStateManagerConfig(),
                     stock.producerIdExpirationCheckIntervalMs(),
-                    kafkaScheduler(),
+                    new GuardedScheduler(kafkaScheduler()),
                     brokerTopicStats(),
                     logDirFailureChannel(),
                     time(),

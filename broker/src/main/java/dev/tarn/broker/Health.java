@@ -30,6 +30,10 @@ final class Health {
         this.node = node;
     }
 
+    long upMs() {
+        return sinceStart.elapsed().toMillis();
+    }
+
     synchronized void waiting(String reason) {
         waiting = reason;
         if (sinceStart.elapsed().compareTo(QUIET_WAIT) > 0 && !reason.equals(logged)) {

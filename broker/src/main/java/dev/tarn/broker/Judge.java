@@ -167,7 +167,7 @@ final class Judge {
         return report.getPhase() != DISK_NEW && report.getPhase() != DISK_LOST;
     }
 
-    private static boolean isSound(DiskReport report) {
+    static boolean isSound(DiskReport report) {
         return report.getRunning() && report.getPhase() == DISK_JOINED;
     }
 

@@ -37,11 +37,13 @@ final class KafkaRunner implements AutoCloseable {
     private final ClusterConfig cluster;
     private final NodeParts node;
     private final EmbeddedKafka kafka;
+    private final Trims trims;
     private final Refusals refusals;
     private final Scrubber scrubber;
     private volatile Stage stage = Stage.CATCHING_UP;
 
-    KafkaRunner(ClusterConfig cluster, NodeParts node, EmbeddedKafka kafka) {
+    KafkaRunner(ClusterConfig cluster, NodeParts node, Trims trims, EmbeddedKafka kafka) {
+        this.trims = trims;
         this.cluster = cluster;
         this.node = node;
         this.kafka = kafka;
@@ -76,7 +78,11 @@ final class KafkaRunner implements AutoCloseable {
             return false;
         }
         stage = Stage.REPAIRING;
-        new Repairs(node, this::placement).run(trust);
+        Repairs repairs = new Repairs(node, this::placement);
+        repairs.run(trust);
+        if (trust != Guard.Trust.NONE && !new Tails(node, this::placement, repairs).prove()) {
+            repairs.run(Guard.Trust.PRESUMED);
+        }
         node.health().goingOn();
         boolean overridden = node.dir().isOverridden();
         node.dir().endOverride();
@@ -164,8 +170,8 @@ final class KafkaRunner implements AutoCloseable {
             stamp.setMetadataEnd(last.offset() + 1).setMetadataEpoch(last.epoch());
         }
         kafka.logs()
-                .ifPresent(logs ->
-                        stamp.setInventory(node.disk().inventory().updated(logs).toMessage()));
+                .ifPresent(logs -> stamp.setInventory(
+                        node.disk().inventory().updated(logs, trims::approved).toMessage()));
         return stamp;
     }
 

@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.NodeConfig;
+import java.util.function.Supplier;
 
 /** What the jobs of one log node share. */
 record NodeParts(
@@ -12,4 +13,5 @@ record NodeParts(
         KafkaFiles files,
         Copies copies,
         Peers peers,
-        Health health) {}
+        Health health,
+        Supplier<Testimony> servers) {}

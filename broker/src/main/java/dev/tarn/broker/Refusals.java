@@ -10,7 +10,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a follower from truncating records that it knows to be saved, whatever its leader says. Any thread may call. */
+/** Keeps Kafka from destroying records that are known to be saved, whatever a leader says. Any thread may call. */
 final class Refusals implements GuardedBroker.Rules {
     private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
 
@@ -53,6 +53,19 @@ final class Refusals implements GuardedBroker.Rules {
                     refusal);
             throw new IllegalStateException(refusal.toString());
         }
+    }
+
+    @Override
+    public boolean mayDeleteSegments(UnifiedLog log) {
+        if (!KafkaFiles.isGuarded(log.topicPartition())) {
+            return true;
+        }
+        long givenUp = node.disk()
+                .inventory()
+                .get(log.topicPartition())
+                .map(Held::start)
+                .orElse(0L);
+        return givenUp >= log.logStartOffset() && log.config().retentionMs < 0 && log.config().retentionSize < 0;
     }
 
     /** By folder. */

@@ -50,7 +50,6 @@ final class Repairs {
                 }
             }
             if (left.isEmpty()) {
-                node.copies().noteStarts();
                 return;
             }
             TopicPartition first = left.getFirst();
@@ -116,7 +115,7 @@ final class Repairs {
         return false;
     }
 
-    private static Optional<CopyPart> read(NodeParts node, NodeConfig source, Copy copy, long from)
+    static Optional<CopyPart> read(NodeParts node, NodeConfig source, Copy copy, long from)
             throws InterruptedException {
         return node.peers()
                 .read(source, copy.partition(), from)
@@ -153,20 +152,13 @@ final class Repairs {
     }
 
     /** All that the source has, unsaved records too, since neither node knows which of those were acknowledged. */
-    private boolean replace(Copy copy, NodeConfig source, CopyPart first) throws IOException, InterruptedException {
+    boolean replace(Copy copy, NodeConfig source, CopyPart first) throws IOException, InterruptedException {
         TopicPartition partition = copy.partition();
         CopyFolder fresh = new CopyFolder(node.dir().repairs(), partition);
         CopyWriter writer = new CopyWriter(fresh, copy.topicId(), first);
-        if (writer.end() > first.getStart()) {
+        if (writer.end() > first.getStart() || !copy(copy, source, first, writer)) {
             return false;
         }
-        for (Optional<CopyPart> part = Optional.of(first); writer.end() < first.getEnd(); ) {
-            if (part.isEmpty() || !isHolder(partition) || !writer.append(part.get())) {
-                return false;
-            }
-            part = read(node, source, copy, writer.end());
-        }
-        writer.sync();
         CopyFolder folder = node.files().copy(partition);
         node.dir().moveToRepairs(folder.dir());
         // First, so that a crash leaves a copy that is missing, and not one that passes for whole by an older range.
@@ -175,6 +167,20 @@ final class Repairs {
         Utils.atomicMoveWithFallback(fresh.dir(), folder.dir());
         node.copies().inspect(partition);
         return true;
+    }
+
+    /** Up to where the source ended at its first part. Returns whether it got there. */
+    boolean copy(Copy copy, NodeConfig source, CopyPart first, CopyWriter writer)
+            throws IOException, InterruptedException {
+        Optional<CopyPart> part = Optional.of(first);
+        while (writer.end() < first.getEnd()
+                && part.isPresent()
+                && isHolder(copy.partition())
+                && writer.append(part.get())) {
+            part = writer.end() < first.getEnd() ? read(node, source, copy, writer.end()) : Optional.empty();
+        }
+        writer.sync();
+        return writer.end() >= first.getEnd();
     }
 
     /** With an operator's leave, goes on with the part of the copy that can be read. */

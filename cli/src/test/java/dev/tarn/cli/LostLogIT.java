@@ -15,6 +15,7 @@ import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
@@ -86,8 +87,38 @@ class LostLogIT {
                 .equals("-1"));
     }
 
+    /** The trim takes all that the stream has, so Kafka would delete its segments, and the guard erase them. */
     @Test
     @Order(2)
+    void aTrimThatNoControllerMadeDestroysNothingAndARestartUndoesIt() throws Exception {
+        Dataset dataset = cluster.createFilled(client, "hidden");
+        TopicPartition stream = new TopicPartition(cluster.name(Topic.stream(dataset)), 0);
+        TopicPartition control = new TopicPartition(cluster.name(Topic.CONTROL), 0);
+        cluster.kafka
+                .deleteRecords(
+                        Map.of(stream, RecordsToDelete.beforeOffset(-1), control, RecordsToDelete.beforeOffset(9)))
+                .all()
+                .get();
+        soon().until(() -> fault("hidden").getKind() == LogFault.Kind.RECORDS_MISSING);
+        // Longer than a round of either.
+        Thread.sleep(12_000);
+
+        cluster.tarn.local().kill(cluster.nodes(Role.LOG));
+        cluster.launch(cluster.nodes(Role.LOG));
+        soon().until(() -> cluster.nodes(Role.LOG).stream().allMatch(LocalNode::isReady));
+        soon().until(() -> fault("hidden").equals(LogFault.getDefaultInstance()));
+        try (KafkaLog log = new KafkaLog(cluster.tarn.config(), "west")) {
+            for (Topic topic : List.of(Topic.stream(dataset), Topic.CONTROL)) {
+                LogRecord first =
+                        log.open(topic, 0, 0, LogRecord.NO_EPOCH).next().get().getFirst();
+                assertThat(first.offset()).isZero();
+                assertThat(first.value()).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
+    @Order(3)
     void recordsThatVanishAreReported() throws Exception {
         Dataset dataset = cluster.createFilled(client, "trimmed");
         TopicPartition first = new TopicPartition(cluster.name(Topic.stream(dataset)), 0);
@@ -103,7 +134,7 @@ class LostLogIT {
     }
 
     @Test
-    @Order(3)
+    @Order(4)
     void aPartitionThatIsLeftWithOneCopyGetsItsOthersBack() throws Exception {
         Topic stream = Topic.stream(kept);
         int east = KafkaLayout.brokerId("east-log-1");
@@ -124,7 +155,7 @@ class LostLogIT {
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aStreamThatIsMadeAnewTakesNoWriteAndItsReplicasKeepWhatTheyHave(@TempDir Path dir) throws Exception {
         Dataset dataset = cluster.createFilled(client, "remade");
         Topic stream = Topic.stream(dataset);
@@ -157,7 +188,7 @@ class LostLogIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void aDeletedControlLogIsNotFoundedAgain() throws Exception {
         cluster.kafka.deleteTopics(List.of(cluster.name(Topic.CONTROL))).all().get();
         soon().until(() -> cluster.metric("tarn_controller_log_lost") == 3);
@@ -178,7 +209,7 @@ class LostLogIT {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void serversThatMeetANewLogKeepTheirReplicasAndServeThem() throws Exception {
         cluster.tarn.local().kill(cluster.tarn.local().nodes());
         for (LocalNode node : cluster.nodes(Role.LOG)) {

@@ -152,7 +152,7 @@ final class Auditor {
                         .mapToObj(partition -> fault(
                                 LogFault.Kind.RECORDS_MISSING,
                                 what + " has lost records from the start of partition " + partition
-                                        + ", as a retention would take them. Only the servers have them now"))
+                                        + ", as a retention or a trim by another program would take them"))
                         .findFirst()
                         .orElse(LogFault.getDefaultInstance()));
     }

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
@@ -12,10 +15,13 @@ import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -136,6 +142,59 @@ class DamageIT {
                 .containsEntry(folder.partition.toString(), "its files are missing")
                 .containsEntry(oldest.partition.toString(), "its oldest segment is missing");
         cluster.start(2, 5);
+    }
+
+    /** Each stamp and each follower's mark is a moment older than the last append, as a crash under load leaves them. */
+    @Test
+    void aLeaderThatLostItsLastMomentUnseenTakesItBack() throws Exception {
+        Sample cutShort = new Sample(cluster, 3, 4, 5);
+        Sample gone = new Sample(cluster, 3, 4, 5);
+        Sample parted = new Sample(cluster, 4, 3, 5);
+        Path older = Files.copy(parted.segment(3, 2), root.resolve("older"));
+        cluster.stopCleanly(4);
+        try (Log log = new KafkaLog(cluster.config, "east")) {
+            log.append(parted.topic, 0, Sample.value(Sample.RECORDS)).get();
+        }
+        cluster.start(4);
+        cluster.awaitReady(4);
+        List<Sample> samples = List.of(cutShort, gone, parted);
+        List<byte[]> saved = List.of(cutShort.bytes(3), gone.bytes(3), parted.bytes(3));
+        stopWithNodeThreeAsTheLastLeader(cutShort);
+
+        long batch = saved.getFirst().length / Sample.RECORDS;
+        cut(cutShort.segment(3, 2), Files.size(cutShort.segment(3, 2)) - 3 * batch);
+        Utils.delete(gone.copy(3).dir().toFile());
+        // As it was before it dropped the old leader's unsaved record for the new leader's.
+        byte[] unsaved = Arrays.copyOfRange(Files.readAllBytes(older), 0, (int) batch);
+        ByteBuffer.wrap(unsaved).putLong(0, Sample.RECORDS);
+        Files.write(parted.segment(3, 2), Bytes.concat(Files.readAllBytes(older), unsaved));
+        for (int node : new int[] {3, 4, 5}) {
+            forgetFrom(node, cutShort, Sample.RECORDS - 3);
+            forgetFrom(node, gone, 0);
+            forgetFrom(node, parted, Sample.RECORDS);
+        }
+
+        cluster.start(3);
+        eventually("it waits", () -> cluster.health(3).getWaiting().contains("[log4]: they may hold a later part"));
+        cluster.start(4);
+        cluster.awaitReady(3, 4);
+        cluster.start(5);
+        cluster.awaitReady(5);
+        for (int i = 0; i < samples.size(); i++) {
+            samples.get(i).awaitCopiesEqual(saved.get(i));
+            samples.get(i).assertReadable("east", 0);
+        }
+    }
+
+    private static void forgetFrom(int node, Sample sample, long offset) throws IOException {
+        cluster.editStamp(node, stamp -> {
+            Inventory inventory = Inventory.parse(stamp.getInventory());
+            Optional<Held> earlier = inventory
+                    .get(sample.partition)
+                    .filter(_ -> offset > 0)
+                    .map(held -> new Held(held.topicId(), held.start(), offset));
+            return stamp.setInventory(inventory.with(sample.partition, earlier).toMessage());
+        });
     }
 
     @Test

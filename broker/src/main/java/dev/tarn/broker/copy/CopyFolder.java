@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
@@ -48,6 +49,13 @@ public record CopyFolder(Path parent, TopicPartition partition) {
         List<Segment> all = segments();
         long before = all.stream().filter(segment -> segment.base() <= offset).count();
         return all.subList((int) Math.max(0, before - 1), all.size());
+    }
+
+    /** Of the record at the offset, or {@link Tail#NO_EPOCH} if the copy lacks it. */
+    public int epochAt(long offset) throws IOException {
+        List<Segment> from = segmentsFrom(offset);
+        RecordBatch batch = from.isEmpty() ? null : from.getFirst().batchAt(offset);
+        return batch == null || batch.baseOffset() > offset ? Tail.NO_EPOCH : batch.partitionLeaderEpoch();
     }
 
     /** Empty if Kafka's note of it is missing or unreadable. */

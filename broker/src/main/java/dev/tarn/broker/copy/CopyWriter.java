@@ -15,7 +15,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 
-/** Builds a new copy from the parts of another. Kafka makes its indexes when it opens it. */
+/** Builds a copy, or its end, from the parts of another. Kafka makes its indexes when it opens it. */
 public final class CopyWriter {
     private static final int SEGMENT_BYTES = 128 << 20;
 
@@ -40,15 +40,29 @@ public final class CopyWriter {
         Files.createFile(segment.file());
     }
 
+    /** Goes on from the end of the copy in the folder. */
+    public CopyWriter(CopyFolder folder, Tail tail) throws IOException {
+        this.folder = folder;
+        segment = folder.segments().getLast();
+        end = tail.end();
+        lastEpoch = tail.epoch() == Tail.NO_EPOCH ? OptionalInt.empty() : OptionalInt.of(tail.epoch());
+    }
+
     public long end() {
         return end;
     }
 
-    /** False if the part doesn't continue the same history, as when its source has since dropped an unsaved tail. */
+    /** False if the part is of another history, as when its source has dropped an unsaved tail. */
+    public boolean continuesWith(CopyPart part) {
+        return !part.getBatches().isEmpty()
+                && batches(part).iterator().next().baseOffset() == end
+                && (lastEpoch.isEmpty()
+                        || (part.hasPreviousEpoch() && part.getPreviousEpoch() == lastEpoch.getAsInt()));
+    }
+
+    /** False if the part doesn't continue the copy. */
     public boolean append(CopyPart part) throws IOException {
-        if (part.getBatches().isEmpty()
-                || (lastEpoch.isPresent()
-                        && !(part.hasPreviousEpoch() && part.getPreviousEpoch() == lastEpoch.getAsInt()))) {
+        if (!continuesWith(part)) {
             return false;
         }
         if (Files.size(segment.file()) >= SEGMENT_BYTES) {

@@ -19,7 +19,6 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
-import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /**
  * Checks a copy against the inventory while Kafka is stopped. It reads the whole of every segment that Kafka will
@@ -56,10 +55,9 @@ public final class Inspector {
         }
         long first = segments.getFirst().base();
         long start = held.map(Held::start).orElse(first);
-        if (first > start && !wasTrimmedFrom(start)) {
+        if (first > start) {
             return new Condition.Lacking("its oldest segment is missing");
         }
-        start = Math.max(start, first);
         List<Segment> kept = folder.segmentsFrom(start);
         for (Segment trimmed : segments.subList(0, segments.size() - kept.size())) {
             trimmed.delete();
@@ -76,12 +74,6 @@ public final class Inspector {
 
     private static boolean isUnused(List<Segment> segments) throws IOException {
         return segments.size() == 1 && Files.size(segments.getFirst().file()) == 0;
-    }
-
-    /** The inventory is a tick old. But Kafka renames what it deletes, and keeps that for many ticks. */
-    private boolean wasTrimmedFrom(long start) throws IOException {
-        return Segment.list(folder.dir(), LogFileUtils.LOG_FILE_SUFFIX + LogFileUtils.DELETED_FILE_SUFFIX).stream()
-                .anyMatch(deleted -> deleted.base() <= start);
     }
 
     private Condition checkSegments(Uuid topicId, long start, boolean everything) throws IOException {
@@ -159,8 +151,7 @@ public final class Inspector {
         for (long offset : probes) {
             if (offset >= start && offset < end) {
                 Map.Entry<Long, Integer> listed = epochs.floorEntry(offset);
-                RecordBatch batch = folder.segmentsFrom(offset).getFirst().batchAt(offset);
-                if (listed == null || batch == null || batch.partitionLeaderEpoch() != listed.getValue()) {
+                if (listed == null || folder.epochAt(offset) != listed.getValue()) {
                     return false;
                 }
             }

@@ -6,6 +6,7 @@ import dev.tarn.proto.HeldTopic;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -47,22 +48,32 @@ public record Inventory(Map<TopicPartition, Held> copies) {
 
     /** How far the log's records are known to be saved. Kafka's own mark can fall when the leader changes. */
     public long savedEnd(UnifiedLog log) {
-        long noted = get(log.topicPartition())
-                .filter(held -> log.topicId().equals(Optional.of(held.topicId())))
-                .map(Held::end)
-                .orElse(0L);
-        return Math.max(noted, log.highWatermark());
+        return Math.max(held(log).map(Held::end).orElse(0L), log.highWatermark());
     }
 
-    /** For all the logs that a running broker has. */
-    public Inventory updated(Iterable<UnifiedLog> logs) {
+    private Optional<Held> held(UnifiedLog log) {
+        return get(log.topicPartition()).filter(held -> log.topicId().equals(Optional.of(held.topicId())));
+    }
+
+    /**
+     * For all the logs that a running broker has.
+     *
+     * @param approved how far a log may be trimmed
+     */
+    public Inventory updated(Iterable<UnifiedLog> logs, ToLongFunction<UnifiedLog> approved) {
         Map<TopicPartition, Held> now = new HashMap<>();
         for (UnifiedLog log : logs) {
-            long start = log.logStartOffset();
+            long start = held(log).map(Held::start).orElse(0L);
+            if (start < log.logStartOffset()) {
+                // A follower that fell behind its leader's start begins anew there.
+                long first = log.logSegments().getFirst().baseOffset();
+                start = Math.max(start, Math.max(first, approved.applyAsLong(log)));
+            }
             long end = savedEnd(log);
             // The folder of a log without records may not be on disk yet.
             if (end > 0) {
-                log.topicId().ifPresent(id -> now.put(log.topicPartition(), new Held(id, start, Math.max(start, end))));
+                long from = start;
+                log.topicId().ifPresent(id -> now.put(log.topicPartition(), new Held(id, from, Math.max(from, end))));
             }
         }
         return new Inventory(now);

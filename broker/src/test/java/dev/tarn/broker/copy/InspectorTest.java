@@ -159,12 +159,19 @@ class InspectorTest {
     }
 
     @Test
-    void aTornWriteAndATrimThatTheInventoryMissedAreNoDamage() throws Exception {
+    void aTornWriteIsNoDamage() throws Exception {
+        CopyFolder copy = copy();
+        Files.write(copy.segments().getLast().file(), new byte[100], APPEND);
+        assertThat(Inspector.inspect(copy, Optional.of(HELD)))
+                .isEqualTo(new Condition.Whole(HELD.topicId(), HELD.start(), END));
+    }
+
+    @Test
+    void aTrimThatTheInventoryLacksIsNotBelieved() throws Exception {
         CopyFolder copy = copy();
         Path oldest = copy.segments().getFirst().file();
         Files.move(oldest, Path.of(oldest + ".deleted"));
-        Files.write(copy.segments().getLast().file(), new byte[100], APPEND);
-        assertThat(Inspector.inspect(copy, Optional.of(HELD))).isEqualTo(new Condition.Whole(HELD.topicId(), 20, END));
+        assertThat(Inspector.inspect(copy, Optional.of(HELD))).isInstanceOf(Condition.Lacking.class);
     }
 
     @Test
