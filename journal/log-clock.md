@@ -38,6 +38,22 @@ control state would be shorter, but would need a controller, and a rule for forg
 One flipped bit in a time index dropped 235 of 400 writes. A binary search over the records needs no index, but takes some 30
 round trips. So the index gives a guess, two records confirm it, and only a wrong guess costs the search.
 
+## Expiry
+
+A value used to expire at the first record whose append time was high enough. One number can't be both an upper bound on
+when a write happened and a lower bound on the present, so any forward jump expired values early: a wrong guess put right,
+or another broker of an existing Kafka.
+
+| Option | Why not, or why |
+|---|---|
+| Guess late in doubt, and never step forward | Expires what was written before the guess, and does nothing for an existing Kafka |
+| Refuse writes to such datasets while in doubt | The same gap, and an outage |
+| Leave gaps between records out of a value's age | Every failover would make values late, and the sum depends on where a replica began to read |
+| **Only leaders' heartbeats expire values, up to a limit that they carry** | Chosen. A leader has a monotonic clock, and the result still follows from the log alone |
+
+The monotonic clock alone would not count an outage of everything, so leaders take the log nodes' word while those have no
+doubt. Each record says whether it is limited, so old records fold as they always did.
+
 ## What I got wrong
 
 I took the brokers for the only victims. In `tarn chaos clock-steps`, a region whose clock had stepped back 10 minutes looked

@@ -3,12 +3,14 @@ package dev.tarn.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
@@ -73,7 +75,12 @@ final class EncodedWrites {
     /** Bytes that would be corrupt in a store are merely invalid as input. */
     private StreamRecord checked(StreamRecord record) {
         try {
-            return validated(record);
+            StreamRecord sound = validated(record);
+            return States.limitsExpiry(dataset)
+                    ? sound.toBuilder()
+                            .setExpiry(ExpiryLimit.getDefaultInstance())
+                            .build()
+                    : sound;
         } catch (TarnException e) {
             throw e.code() == ErrorCode.CORRUPT ? new TarnException(ErrorCode.INVALID, e.getMessage(), e) : e;
         }

@@ -1,7 +1,9 @@
 package dev.tarn.log;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -11,15 +13,17 @@ import java.util.stream.IntStream;
  * has been deposed without knowing it still answers questions, but can save nothing.
  */
 public final class StreamMarks {
-    private static final byte[] HEARTBEAT =
-            StreamRecord.newBuilder().setFormat(1).setHeartbeat(true).build().toByteArray();
-
     private StreamMarks() {}
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
     public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {
+        StreamRecord.Builder mark = StreamRecord.newBuilder().setFormat(1).setHeartbeat(true);
+        if (States.limitsExpiry(dataset)) {
+            mark.setExpiry(ExpiryLimit.getDefaultInstance());
+        }
+        byte[] heartbeat = mark.build().toByteArray();
         return IntStream.range(0, partitions)
-                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, HEARTBEAT))
+                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, heartbeat))
                 .toList();
     }
 

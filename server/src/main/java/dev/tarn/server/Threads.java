@@ -7,6 +7,8 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,16 +27,18 @@ import java.util.concurrent.Executors;
  */
 public record Threads(ClusterConfig cluster, String name, int perPool, Closer parts) {
     public Resources resources(ThreadLoop loop, Log log, MeterRegistry meters, Resources.Machine machine) {
+        Resources.Lane live = lane("live", 1, Thread.NORM_PRIORITY);
         return new Resources(
                 loop,
                 log,
-                lane("live", 1, Thread.NORM_PRIORITY),
+                live,
                 lane("bulk", perPool / 2, Thread.MIN_PRIORITY),
                 pool("slow", Thread.MIN_PRIORITY),
                 meters,
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
-                machine);
+                machine,
+                ClockWitness.of(loop, cluster.nodes(Role.LOG), live.transport()));
     }
 
     /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */

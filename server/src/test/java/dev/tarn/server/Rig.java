@@ -51,7 +51,8 @@ final class Rig implements AutoCloseable {
     private static final String CONTROLLER = "controller:1";
 
     final VirtualLoop loop = new VirtualLoop();
-    final MemoryLog memory = new MemoryLog(loop);
+    long brokerErrorMs;
+    final MemoryLog memory = new MemoryLog(loop, () -> loop.nowMs() + brokerErrorMs);
     final MemoryConnection log = memory.connect();
     final ClusterConfig cluster;
     boolean controllerUp = true;

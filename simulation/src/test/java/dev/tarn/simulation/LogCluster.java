@@ -3,6 +3,7 @@ package dev.tarn.simulation;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
+import dev.tarn.proto.ClockReport;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,14 @@ final class LogCluster {
     /** The most that the log's clock has gained or lost between any two moments. */
     long clockRangeMs() {
         return skews.getMax() - skews.getMin();
+    }
+
+    /** As log nodes give it, who doubt their time from its first step on. */
+    ClockReport clockReport() {
+        return ClockReport.newBuilder()
+                .setLogMs(wallClockMs())
+                .setConfirmed(clockRangeMs() == 0)
+                .build();
     }
 
     private long wallClockMs() {

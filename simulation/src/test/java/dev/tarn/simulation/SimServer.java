@@ -15,6 +15,7 @@ import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.server.ServerCore;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -52,7 +53,8 @@ final class SimServer extends SimNode {
                 meters,
                 false,
                 world.shape.sizes(),
-                Resources.Machine.roomy(++starts));
+                Resources.Machine.roomy(++starts),
+                new ClockWitness(started, _ -> CompletableFuture.completedFuture(world.log.clockReport())));
         Catalog catalog = new Catalog();
         NodeConfig moved = new NodeConfig(
                 config.name(),

@@ -166,7 +166,9 @@ final class Simulation {
     }
 
     private Checker.Result check() {
-        world.history.add(new Event.TimeToLive(world.shape.ttlMs(), world.log.clockRangeMs()));
+        long rangeMs = world.log.clockRangeMs();
+        // Every leader may be down for any time. Truth knows just which heartbeats there were.
+        world.history.add(new Event.TimeToLive(world.shape.ttlMs(), rangeMs, Integer.MAX_VALUE, rangeMs > 0));
         return Checker.check(List.of(world.history), new Checker.Minimum(1, 0));
     }
 

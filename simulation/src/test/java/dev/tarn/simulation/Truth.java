@@ -39,7 +39,14 @@ final class Truth {
     /** The highest version that all regions serve. A canary is seen again when it becomes that. */
     private long lastServed = -1;
 
-    private record Saved(long atMs, long appendTimeMs, long key, StreamRecord record) {}
+    private record Saved(long atMs, long appendTimeMs, long key, StreamRecord record) {
+        /** The simulated log has one epoch. */
+        long expiresUntilMs() {
+            return record.hasExpiry()
+                    ? Math.min(appendTimeMs, record.getExpiry().getUntilMs())
+                    : appendTimeMs;
+        }
+    }
 
     Truth(Scheduler scheduler, Shape shape, History history) {
         this.scheduler = scheduler;
@@ -176,7 +183,7 @@ final class Truth {
                 return NOWHERE;
             }
             Saved next = stream.get(position);
-            row = next.appendTimeMs() >= expiresAtMs ? afterExpiry : row;
+            row = next.expiresUntilMs() >= expiresAtMs ? afterExpiry : row;
             if (next.key() == key) {
                 expiresAtMs = shape.ttlMs() == 0 ? Long.MAX_VALUE : next.appendTimeMs() + shape.ttlMs();
                 row = Rows.after(row, next.record());

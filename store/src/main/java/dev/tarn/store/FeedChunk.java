@@ -73,15 +73,16 @@ public final class FeedChunk {
 
     /** The size of the trail and the peaks. */
     static int trailerBytes(int trailCount, LogClock clock) {
-        Preconditions.checkState(clock.peaks().size() <= MAX_PEAKS, "A broker's clock keeps running backward");
-        return trailCount * Integer.BYTES + clock.peaks().size() * PEAK_BYTES;
+        Preconditions.checkState(clock.storedPeaks().size() <= MAX_PEAKS, "A broker's clock keeps running backward");
+        return trailCount * Integer.BYTES + clock.storedPeaks().size() * PEAK_BYTES;
     }
 
     /** Fills in the header and what follows the entries, for which the array has left room. */
     static FeedChunk stamp(byte[] bytes, int entriesEnd, long from, int previous, int[] trail, StreamState end) {
         LogClock clock = end.clock();
         LittleEndian.putInt(bytes, EPOCH_AT, end.epoch());
-        LittleEndian.putLong(bytes, CLOCK_AT, (long) clock.peaks().size() << LogClock.TIME_BITS | clock.latestMs());
+        LittleEndian.putLong(
+                bytes, CLOCK_AT, (long) clock.storedPeaks().size() << LogClock.TIME_BITS | clock.latestMs());
         LittleEndian.putLong(bytes, TRIM_AT, end.trim());
         LittleEndian.putLong(bytes, COMPLETE_AT, end.completeAt());
         LittleEndian.putInt(bytes, PREVIOUS_AT, previous);
@@ -91,7 +92,7 @@ public final class FeedChunk {
             LittleEndian.putInt(bytes, at, fingerprint);
             at += Integer.BYTES;
         }
-        for (LogClock.Peak peak : clock.peaks()) {
+        for (LogClock.Peak peak : clock.storedPeaks()) {
             LittleEndian.putLong(bytes, at, peak.end());
             LittleEndian.putLong(bytes, at + Long.BYTES, peak.ms());
             at += PEAK_BYTES;
@@ -177,7 +178,7 @@ public final class FeedChunk {
         for (int at = peaksStart(); at < frame.size(); at += PEAK_BYTES) {
             peaks.add(new LogClock.Peak(LittleEndian.getLong(bytes, at), LittleEndian.getLong(bytes, at + Long.BYTES)));
         }
-        return new LogClock(LittleEndian.getLong(bytes, CLOCK_AT) & LogClock.MAX_MS, peaks.build());
+        return LogClock.stored(LittleEndian.getLong(bytes, CLOCK_AT) & LogClock.MAX_MS, peaks.build());
     }
 
     private int trailCount() {

@@ -280,4 +280,9 @@ public final class States {
                 ? placed.getPartitions(partition)
                 : Placement.getDefaultInstance();
     }
+
+    /** Whether its records bear an {@code ExpiryLimit}. With a topic id, the cluster has no server that would ignore one. */
+    public static boolean limitsExpiry(Dataset dataset) {
+        return dataset.getSpec().getTtlMs() > 0 && dataset.getTopicId() != 0;
+    }
 }

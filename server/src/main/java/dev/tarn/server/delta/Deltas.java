@@ -15,7 +15,7 @@ final class Deltas {
 
     /** The clock must have seen the delta's last write. */
     static boolean hasExpired(Delta delta, LogClock clock) {
-        return delta.hasExpiresAtMs() && clock.highestMsSince(delta.getOffset()) >= delta.getExpiresAtMs();
+        return delta.hasExpiresAtMs() && clock.expiry().highestMsSince(delta.getOffset()) >= delta.getExpiresAtMs();
     }
 
     /** What was streamed goes. A put or a delete still hides the pushed row, and the order is remembered. */

@@ -52,7 +52,7 @@ public final class WriteEncoder {
             }
             if (ttlMs > 0) {
                 delta.setExpiresAtMs(expiresAtMs);
-                StoredWrites.setClock(write, clock);
+                StoredWrites.setClock(write, clock.expiry());
             }
             StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered);
         } else if (record.hasDelete()) {

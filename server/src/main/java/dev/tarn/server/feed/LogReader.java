@@ -3,8 +3,10 @@ package dev.tarn.server.feed;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.replica.DatasetView;
@@ -32,6 +34,7 @@ final class LogReader {
     private final Activity activity;
     private final Log.Cursor cursor;
     private final Runnable onFailure;
+    private final ExpiryLimits expiry;
     /** The first is being written. There are more only after it has had to wait for the control state. */
     private final Queue<Batch> batches = new ArrayDeque<>();
 
@@ -59,6 +62,8 @@ final class LogReader {
         StreamState state = replica.stream().state();
         cursor = host.resources().log().open(topic, replica.id().partition(), state.position(), state.epoch());
         heardMs = host.nowMs();
+        expiry = new ExpiryLimits(
+                replica.dataset().getSpec().getTtlMs(), host.resources().clockWitness(), state, heardMs);
         heartbeat();
         read();
     }
@@ -84,8 +89,19 @@ final class LogReader {
             next.run();
             return;
         }
+        StreamRecord.Builder beat = StreamRecords.HEARTBEAT.toBuilder();
+        if (States.limitsExpiry(replica.dataset())) {
+            // This heartbeat will make the replica fresh, so it should expire all that is due.
+            if (host.resources().clockWitness().isAwaited()) {
+                activity.after(RETRY_MS, this::heartbeat);
+                return;
+            }
+            beat.setExpiry(expiry.next(replica.stream().state(), sentMs));
+        }
         activity.when(
-                host.resources().log().append(topic, replica.id().partition(), StreamRecords.HEARTBEAT.toByteArray()),
+                host.resources()
+                        .log()
+                        .append(topic, replica.id().partition(), beat.build().toByteArray()),
                 offset -> {
                     if (offset < held) {
                         replica.halt(Halt.logLost(
@@ -95,6 +111,7 @@ final class LogReader {
                         return;
                     }
                     host.count(Count.HEARTBEATS_SAVED, 1);
+                    expiry.heartbeatSaved(offset, sentMs);
                     if (backlogEnd == 0) {
                         backlogEnd = offset;
                         backlogSavedByMs = host.nowMs();
@@ -180,6 +197,9 @@ final class LogReader {
     }
 
     private void wrote(Batch batch, StreamWriter.Written written) {
+        if (replica.dataset().getSpec().getTtlMs() > 0) {
+            expiry.applied(batch.records(), replica.stream().state(), host.nowMs());
+        }
         if (!written.skipped().isEmpty()) {
             host.count(Count.SKIPPED_RECORDS, written.skipped().size());
             replica.warn("skipped a record of the stream log", written.skipped().getFirst());

@@ -215,7 +215,7 @@ final class StreamWriter {
 
         void add(StreamRecord record, LogRecord logged) {
             last = logged;
-            clock = clock.then(logged.offset(), logged.appendTimeMs());
+            clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
             if (!record.hasHeartbeat()
                     && AppendWindows.admit(record, logged.appendTimeMs())

@@ -24,7 +24,22 @@ public record Resources(
         MeterRegistry meters,
         boolean unlimitedBudgets,
         Sizes sizes,
-        Machine machine) {
+        Machine machine,
+        ClockWitness clockWitness) {
+
+    /** For a log whose time no log node vouches for. */
+    public Resources(
+            Loop loop,
+            Log log,
+            Lane live,
+            Lane bulk,
+            Executor slowWork,
+            MeterRegistry meters,
+            boolean unlimitedBudgets,
+            Sizes sizes,
+            Machine machine) {
+        this(loop, log, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, new ClockWitness(loop, null));
+    }
 
     /**
      * The process, and what it may use.

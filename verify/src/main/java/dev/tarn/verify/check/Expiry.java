@@ -31,7 +31,7 @@ record Expiry(TimeToLive life, KeyWrites writes) {
         long latestMs = write.endMs() + life.ttlMs() + life.slackMs();
         Write next = writes.savedFrom(write.offset() + 1);
         boolean renewed = (next != null && next.startMs() <= latestMs) || writes.firstUnknownMs() <= latestMs;
-        return life.ttlMs() == 0 || renewed ? NEVER : latestMs;
+        return life.ttlMs() == 0 || life.inDoubt() || renewed ? NEVER : latestMs;
     }
 
     /** The last position, up to the limit, that can still show the saved write. */
@@ -42,7 +42,7 @@ record Expiry(TimeToLive life, KeyWrites writes) {
             if (next == null || next.offset() >= limit) {
                 break;
             }
-            if (certainAtMs(last) != NEVER) {
+            if (certainAtMs(last) < next.startMs() - life.heartbeatMs()) {
                 return next.offset();
             }
             last = next;

@@ -67,8 +67,10 @@ public sealed interface Event {
      * How long the dataset's streamed writes live; 0 is for ever, as it is without this event.
      *
      * @param slackMs how far the log's clock may gain or lose on the recorder's
+     * @param heartbeatMs how long a partition may go without the heartbeat that expires a value
+     * @param inDoubt whether the log's time was, so that values may expire late
      */
-    record TimeToLive(long ttlMs, long slackMs) implements Event {}
+    record TimeToLive(long ttlMs, long slackMs, long heartbeatMs, boolean inDoubt) implements Event {}
 
     /** The control state showed this version on trial in one region. Others needn't serve it. */
     record CanarySeen(VersionSeen version) implements Event {}

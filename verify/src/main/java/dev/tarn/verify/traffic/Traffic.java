@@ -15,6 +15,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.verify.check.Checker;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Event;
@@ -290,7 +291,8 @@ public final class Traffic {
 
     private void noteVersions(Dataset dataset) {
         if (versionsSeen.isEmpty()) {
-            history.add(new Event.TimeToLive(dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS));
+            history.add(
+                    new Event.TimeToLive(dataset.getSpec().getTtlMs(), LOG_CLOCK_SLACK_MS, Checker.FRESH_MS, false));
         }
         for (Version version : States.asServedIn(dataset, dataset.getCanary().getCanaryRegion())
                 .getVersionsList()) {

@@ -24,7 +24,7 @@ class ExpiryTest {
     private final long base = story.push();
 
     ExpiryTest() {
-        story.history.add(new Event.TimeToLive(TTL_MS, 100));
+        story.history.add(new Event.TimeToLive(TTL_MS, 100, 100, false));
         story.lagMs = 0;
     }
 

@@ -1,0 +1,100 @@
+package dev.tarn.server.work;
+
+import dev.tarn.log.ClockReading;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ClockReport;
+import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What log nodes say of the log's time. It asks one of them now and then, while it is used. For the loop's thread. */
+public final class ClockWitness {
+    private static final long REFRESH_MS = 5_000;
+    private static final long VALID_MS = 15_000;
+    private static final long TIMEOUT_MS = 1_000;
+
+    /** Log nodes' times may be this far apart. */
+    private static final long TOLERANCE_MS = 500;
+
+    private final Loop loop;
+    private final @Nullable IntFunction<CompletableFuture<ClockReport>> source;
+    private ClockReport report = ClockReport.getDefaultInstance();
+    private ClockReading reading = new ClockReading(0, 0);
+    private long answeredMs;
+    private long nextAskMs = Long.MIN_VALUE;
+    private int failures;
+    private boolean failing;
+    private boolean asking;
+
+    /** @param source takes the number of failures so far. It is null if nobody keeps the log's time */
+    public ClockWitness(Loop loop, @Nullable IntFunction<CompletableFuture<ClockReport>> source) {
+        this.loop = loop;
+        this.source = source;
+    }
+
+    public static ClockWitness of(Loop loop, List<NodeConfig> logNodes, Transport transport) {
+        if (logNodes.isEmpty()) {
+            return new ClockWitness(loop, null);
+        }
+        Call call =
+                Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
+        int first = ThreadLocalRandom.current().nextInt(logNodes.size());
+        return new ClockWitness(loop, failures -> {
+            NodeConfig node = logNodes.get(Math.floorMod(first + failures, logNodes.size()));
+            return transport
+                    .call(node.host() + ":" + node.guardPort(), call, TIMEOUT_MS)
+                    .thenApply(reply -> reply.getNodeReport().getClock());
+        });
+    }
+
+    /** The latest that the log's time can be now, if it has been in no doubt for so long. */
+    public OptionalLong undoubtedFor(long spanMs) {
+        refresh();
+        long timeMs = loop.nowMs() + reading.offsetMs();
+        boolean sure = isCurrent()
+                && report.getConfirmed()
+                && report.getDoubtsList().stream()
+                        .allMatch(doubt -> doubt.hasUntilMs() && doubt.getUntilMs() < timeMs - spanMs);
+        return sure ? OptionalLong.of(timeMs + reading.errorMs() + TOLERANCE_MS) : OptionalLong.empty();
+    }
+
+    /** Whether it knows nothing yet, but soon should. */
+    public boolean isAwaited() {
+        refresh();
+        return asking && !failing && !isCurrent();
+    }
+
+    private boolean isCurrent() {
+        return report.hasLogMs() && loop.nowMs() - answeredMs <= VALID_MS;
+    }
+
+    private void refresh() {
+        long sentMs = loop.nowMs();
+        if (source == null || asking || sentMs < nextAskMs) {
+            return;
+        }
+        asking = true;
+        var unused = source.apply(failures)
+                .whenCompleteAsync(
+                        (answer, failure) -> {
+                            asking = false;
+                            failing = failure != null || !answer.hasLogMs();
+                            nextAskMs = sentMs + (failing ? TIMEOUT_MS : REFRESH_MS);
+                            if (failing) {
+                                failures++;
+                            } else {
+                                report = answer;
+                                reading = ClockReading.of(answer.getLogMs(), sentMs, loop.nowMs());
+                                answeredMs = sentMs;
+                            }
+                        },
+                        loop);
+    }
+}
