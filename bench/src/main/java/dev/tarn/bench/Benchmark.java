@@ -4,12 +4,15 @@ import static java.util.stream.Collectors.averagingLong;
 
 import com.google.common.base.Stopwatch;
 import dev.tarn.bench.Workload.Event;
+import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedStatus;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.push.PushJob;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Future.State;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Runs a workload on a dataset of its own: the first push, the load, and the timeline of pushes and rollbacks. */
@@ -85,21 +89,52 @@ public final class Benchmark {
             int clients,
             List<LocalNode> servers,
             Consumer<String> progress) {
+        return run(workload, cluster, region, clients, servers, progress, (target, _) -> target);
+    }
+
+    /** The same, with so many threads that read from an embedded reader, whose files go in the directory. */
+    public static Report runEmbedded(
+            Workload workload, ClusterConfig cluster, String region, int threads, Path dir, Consumer<String> progress) {
+        List<EmbeddedTarget> opened = new ArrayList<>();
+        try {
+            return run(workload, cluster, region, 0, List.of(), progress, (target, dataset) -> {
+                opened.add(new EmbeddedTarget(TarnClient.connect(cluster, region), dataset, dir, threads, target));
+                return opened.getLast();
+            });
+        } finally {
+            for (EmbeddedTarget embedded : opened) {
+                EmbeddedStatus status = embedded.status();
+                progress.accept("The embedded reader answered %,d reads, and sent %,d to the servers"
+                        .formatted(status.localReads(), status.forwardedReads()));
+                embedded.close();
+            }
+        }
+    }
+
+    private static Report run(
+            Workload workload,
+            ClusterConfig cluster,
+            String region,
+            int clients,
+            List<LocalNode> servers,
+            Consumer<String> progress,
+            BiFunction<TarnTarget, String, Target> readThrough) {
         String dataset = "bench-" + UUID.randomUUID();
         try (TarnTarget target = new TarnTarget(cluster, region, dataset, clients, servers);
                 FreshnessProbe probe = new FreshnessProbe(cluster, dataset)) {
             target.create(workload, DatasetSpec.newBuilder());
             try {
-                return new Benchmark(workload, target, progress).run(probe);
+                return new Benchmark(workload, target, progress).run(probe, readThrough.apply(target, dataset));
             } finally {
                 target.delete();
             }
         }
     }
 
-    private Report run(FreshnessProbe probe) {
-        Load load = new Load(workload, target, PATIENCE);
+    private Report run(FreshnessProbe probe, Target reads) {
+        Load load = new Load(workload, reads, PATIENCE);
         perform(new Event(-workload.warmupSeconds(), Workload.Action.PUSH), load);
+        reads.awaitVersion(events.getFirst().version());
         FutureTask<?> timeline = new FutureTask<>(() -> playTimeline(load), null);
         List<Runnable> alongside = new ArrayList<>(List.of(timeline));
         if (workload.writesPerSecond() > 0) {

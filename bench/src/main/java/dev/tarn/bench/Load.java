@@ -121,23 +121,38 @@ public final class Load {
 
     /** Calls the action at each due time of a Poisson process, until the run ends. */
     void atRate(double perSecond, SplittableRandom random, LongConsumer action) {
-        atRate(perSecond, -workload.warmupSeconds(), workload.seconds(), random, action);
+        atRate(perSecond, -workload.warmupSeconds(), workload.seconds(), random, false, action);
     }
 
     private void inSteps(double firstRate, SplittableRandom random, LongConsumer action) {
         Step current = new Step(-workload.warmupSeconds(), 1);
         for (Step next : Iterables.concat(workload.readSteps(), List.of(new Step(workload.seconds(), 0)))) {
-            atRate(firstRate * current.times(), current.atSecond(), next.atSecond(), random, action);
+            atRate(
+                    firstRate * current.times(),
+                    current.atSecond(),
+                    next.atSecond(),
+                    random,
+                    target.readsInCallersThread(),
+                    action);
             current = next;
         }
     }
 
-    private void atRate(double perSecond, int fromSecond, int toSecond, SplittableRandom random, LongConsumer action) {
+    private void atRate(
+            double perSecond,
+            int fromSecond,
+            int toSecond,
+            SplittableRandom random,
+            boolean spin,
+            LongConsumer action) {
         long endNanos = nanosAt(toSecond);
         // A machine that is late for the warm-up skips what it missed.
         long dueNanos =
                 fromSecond < 0 ? Math.clamp(System.nanoTime(), nanosAt(fromSecond), startNanos) : nanosAt(fromSecond);
         while (perSecond > 0 && (dueNanos += (long) (random.nextExponential() * 1e9 / perSecond)) < endNanos) {
+            while (spin && dueNanos - System.nanoTime() > 0) {
+                Thread.onSpinWait();
+            }
             sleepUntil(dueNanos);
             action.accept(dueNanos);
         }

@@ -14,6 +14,14 @@ public interface Target {
     /** The CPU time that the store's serving processes have used; 0 if they run elsewhere. */
     long serverCpuNanos();
 
+    /** Blocks until its readers have the first version, which the servers have. */
+    default void awaitVersion(long version) {}
+
+    /** If so, a driver spins until each read is due, since waking a thread takes longer than the read. */
+    default boolean readsInCallersThread() {
+        return false;
+    }
+
     /** If not, {@link #isRight} checks its answers. */
     default boolean holdsCorpus() {
         return true;

@@ -1,5 +1,7 @@
 package dev.tarn.cli;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Benchmark;
 import dev.tarn.bench.Workload;
 import dev.tarn.bench.peers.PinnedRun;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Parameters;
             GatewayBenchCommand.class,
             ControlBenchCommand.class,
             PushSpeedCommand.class,
+            CrowdBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,
             SharedBenchCommand.Merge.class,
@@ -59,12 +62,23 @@ final class BenchCommand extends Subcommand {
     @Option(names = "--pin", description = "Give each server that is read from one core of its own. Linux only.")
     private boolean pin;
 
+    @Option(
+            names = "--embedded",
+            paramLabel = "THREADS",
+            arity = "0..1",
+            fallbackValue = "1",
+            description = "Read from an embedded reader in this process, on so many threads. Default: 1.")
+    private @Nullable Integer embedded;
+
     @Override
     void run() throws IOException, InterruptedException {
         if (file == null || clients < 1) {
             throw wrongUsage(file == null ? "Name a workload file, or peers" : "--clients must be at least 1");
         }
         Workload workload = Workload.read(file, overrides);
+        if (embedded != null && (embedded < 1 || pin || roundTripMs != 0)) {
+            throw wrongUsage("--embedded takes at least one thread, and can't go with --pin or --round-trip");
+        }
         if (pin) {
             if (namedClusterFile().isPresent() || secure || roundTripMs != 0) {
                 throw wrongUsage("--pin can't go with --cluster, --secure or --round-trip");
@@ -123,8 +137,18 @@ final class BenchCommand extends Subcommand {
         }
     }
 
-    private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom) {
-        report(Benchmark.run(workload, cluster, region, clients, readFrom, this::note));
+    private void measure(Workload workload, ClusterConfig cluster, String region, List<LocalNode> readFrom)
+            throws IOException {
+        if (embedded == null) {
+            report(Benchmark.run(workload, cluster, region, clients, readFrom, this::note));
+            return;
+        }
+        Path dir = Files.createTempDirectory("tarn-bench-embedded");
+        try {
+            report(Benchmark.runEmbedded(workload, cluster, region, embedded, dir, this::note));
+        } finally {
+            MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
     }
 
     private void report(Benchmark.Report report) {

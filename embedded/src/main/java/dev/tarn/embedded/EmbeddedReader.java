@@ -11,6 +11,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.Threads;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.work.Resources;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +53,11 @@ public final class EmbeddedReader implements AutoCloseable {
     private final Closer parts;
     private final EmbeddedCore core;
 
-    private EmbeddedReader(TarnClient client, EmbeddedOptions options, Closer parts) {
+    private EmbeddedReader(TarnClient client, EmbeddedOptions options, UnaryOperator<Transport> network, Closer parts) {
         this.parts = parts;
         ThreadLoop loop = new ThreadLoop("tarn-embedded", this::giveUp);
         parts.register(loop::close);
-        Resources resources = new Threads(client.cluster(), "tarn-embedded", THREADS_PER_POOL, parts)
+        Resources resources = new Threads(client.cluster(), "tarn-embedded", THREADS_PER_POOL, network, parts)
                 .resources(
                         loop,
                         client.log(),
@@ -101,10 +104,15 @@ public final class EmbeddedReader implements AutoCloseable {
      * partition doesn't exist, the user may not read it, or the directory is another's.
      */
     public static EmbeddedReader start(TarnClient client, EmbeddedOptions options) {
+        return start(client, options, UnaryOperator.identity());
+    }
+
+    /** The same, with its calls to the servers passed through the caller's own transport, as for a fault test. */
+    public static EmbeddedReader start(TarnClient client, EmbeddedOptions options, UnaryOperator<Transport> network) {
         check(client, options);
         Closer parts = Closer.create();
         try {
-            return new EmbeddedReader(client, options, parts);
+            return new EmbeddedReader(client, options, network, parts);
         } catch (RuntimeException e) {
             close(parts);
             throw e;
@@ -180,6 +188,15 @@ public final class EmbeddedReader implements AutoCloseable {
 
     public EmbeddedStatus status() {
         return core.status();
+    }
+
+    /** Whether the key, as a {@link RawDataset} takes it, is in one of its partitions. False until it is ready. */
+    public boolean holds(byte[] key) {
+        Serving serving = core.follower.serving();
+        return serving != null
+                && Arrays.binarySearch(
+                                serving.partitions(), serving.view().placement().partition(key))
+                        >= 0;
     }
 
     /** From now on, until the reader is closed. Each listener goes at its own pace. */

@@ -28,14 +28,23 @@ public final class NettyTransport implements Transport, AutoCloseable {
         this(cluster, threads, InetAddress::getByName);
     }
 
+    /** @param name begins its threads' names */
+    public NettyTransport(ClusterConfig cluster, int threads, String name) {
+        this(cluster, threads, InetAddress::getByName, name);
+    }
+
     NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup) {
+        this(cluster, threads, lookup, "tarn-caller");
+    }
+
+    private NettyTransport(ClusterConfig cluster, int threads, HostNames.Lookup lookup, String name) {
         this.cluster = cluster;
         this.hostNames = new HostNames(lookup);
         this.tls = Tls.of(cluster);
         if (tls != null) {
             tls.prepareToCall();
         }
-        this.eventLoops = Sockets.eventLoops("tarn-caller", threads);
+        this.eventLoops = Sockets.eventLoops(name, threads);
     }
 
     /** A loop that lives as long as this transport. */

@@ -21,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,7 @@ public final class ServerNode implements RunningNode {
         parts.register(loop::close);
         KafkaLog log = new KafkaLog(cluster, node.region());
         parts.register(log::close);
-        Resources resources = new Threads(cluster, "tarn", THREADS_PER_POOL, parts)
+        Resources resources = new Threads(cluster, "tarn", THREADS_PER_POOL, UnaryOperator.identity(), parts)
                 .resources(loop, log, meters, Threads.machine(bytesFrom(DISK_VARIABLE), bytesFrom(MEMORY_VARIABLE)));
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);

@@ -8,6 +8,7 @@ import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
@@ -18,14 +19,16 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 
 /**
  * Starts the real threads and sockets on which replicas run, in a server or in an application.
  *
  * @param name begins each thread's name
+ * @param network stands between the replicas and their sockets
  * @param parts is given all that has to be closed
  */
-public record Threads(ClusterConfig cluster, String name, int perPool, Closer parts) {
+public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOperator<Transport> network, Closer parts) {
     public Resources resources(ThreadLoop loop, Log log, MeterRegistry meters, Resources.Machine machine) {
         Resources.Lane live = lane("live", 1, Thread.NORM_PRIORITY);
         return new Resources(
@@ -54,9 +57,9 @@ public record Threads(ClusterConfig cluster, String name, int perPool, Closer pa
     }
 
     private Resources.Lane lane(String job, int socketThreads, int priority) {
-        NettyTransport transport = new NettyTransport(cluster, socketThreads);
+        NettyTransport transport = new NettyTransport(cluster, socketThreads, name + "-caller");
         parts.register(transport::close);
-        return new Resources.Lane(transport, pool(job, priority));
+        return new Resources.Lane(network.apply(transport), pool(job, priority));
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Only the reads' latency depends on it.

@@ -86,9 +86,7 @@ public final class Room {
         boolean exhausted = memoryExhausted;
         if (exhausted || !take(bytes, 0)) {
             streamsStalledUntilMs = clockMs.getAsLong() + STALLED_FOR_MS;
-            throw exhausted
-                    ? new TarnException(ErrorCode.UNAVAILABLE, "The server's memory is full of stream indexes")
-                    : full();
+            throw exhausted ? new TarnException(ErrorCode.UNAVAILABLE, "The memory is full of stream indexes") : full();
         }
     }
 
@@ -107,8 +105,8 @@ public final class Room {
     private TarnException full() {
         return new TarnException(
                 ErrorCode.UNAVAILABLE,
-                "The server's disk is full: it has " + (freeBytes >> 20) + " MiB free, and keeps "
-                        + (reserveBytes >> 20) + " MiB for compaction");
+                "The disk is full: it has " + (freeBytes >> 20) + " MiB free, and keeps " + (reserveBytes >> 20)
+                        + " MiB for compaction");
     }
 
     /** Judges each dataset, by its id. */

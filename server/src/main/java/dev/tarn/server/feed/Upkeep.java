@@ -83,7 +83,9 @@ final class Upkeep {
             for (StreamStore stream : streamStores(replica)) {
                 long end = stream.state().position();
                 stores.add(new Scrub(replica, replica.activity(), cursor -> {
-                    FeedChunk chunk = stream.readFeed(cursor, SCRUB_STEP_BYTES);
+                    // A version's deltas are closed when it is retired.
+                    FeedChunk chunk =
+                            streamStores(replica).contains(stream) ? stream.readFeed(cursor, SCRUB_STEP_BYTES) : null;
                     return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
                 }));
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.Poll;
 import dev.tarn.net.ThreadLoop;
@@ -67,6 +68,7 @@ public final class Run implements AutoCloseable {
     private final List<OpenExcuse> excuses = new ArrayList<>();
     private final Map<String, TarnClient> clients = new HashMap<>();
     private final List<RegionClient> opened = new ArrayList<>();
+    private final Map<String, EmbeddedReader> embedded = new HashMap<>();
     private final SplittableRandom random;
     private final Faults faults;
     private final TrafficPlan plan;
@@ -194,6 +196,19 @@ public final class Run implements AutoCloseable {
         clients.put(region, client);
         traffic.join(region, client);
         return client;
+    }
+
+    /** Half of the region's reads go through an embedded reader from now on, while it loads too. */
+    public EmbeddedReader embed(String region, List<Integer> partitions) {
+        EmbeddedReader reader = bed.newEmbeddedReader(client(region), plan.dataset(), partitions);
+        embedded.put(region, reader);
+        traffic.embed(region, reader.records());
+        return reader;
+    }
+
+    /** Closes the region's embedded reader under its traffic. */
+    public void unembed(String region) {
+        requireNonNull(embedded.remove(region)).close();
     }
 
     public void startMerges() {
@@ -340,6 +355,7 @@ public final class Run implements AutoCloseable {
 
     @Override
     public void close() {
+        embedded.values().forEach(EmbeddedReader::close);
         opened.parallelStream().forEach(RegionClient::close);
         loop.close();
     }

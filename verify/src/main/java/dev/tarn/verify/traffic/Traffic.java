@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
+import dev.tarn.client.RecordDataset;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.VerifyReport;
@@ -66,6 +67,7 @@ public final class Traffic {
     private final KeyChooser chooser;
     private final NavigableMap<String, TarnClient> clients = new TreeMap<>();
     private final Map<String, Long> clientIds = new HashMap<>();
+    private final Map<String, RecordDataset> embedded = new HashMap<>();
     private final Queue<Visitor> visitors = new ArrayDeque<>();
     private final Set<Event> versionsSeen = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -97,6 +99,11 @@ public final class Traffic {
             clients.put(region, client);
             clientIds.put(region, ++lastId);
         });
+    }
+
+    /** Sends half of the region's reads through an embedded reader's handle from now on. */
+    public void embed(String region, RecordDataset dataset) {
+        loop.execute(() -> embedded.put(region, dataset));
     }
 
     /** Sends nothing more from the region. Its sessions move to others. */
@@ -250,9 +257,10 @@ public final class Traffic {
         ReadOptions options = visitor == null ? ReadOptions.DEFAULT : ReadOptions.in(visitor.session());
         long startMs = loop.nowMs();
         inFlight++;
-        return requireNonNull(clients.get(region))
-                .records(plan.dataset())
-                .getAllAsync(keys, options)
+        RecordDataset source = embedded.containsKey(region) && random.nextBoolean()
+                ? embedded.get(region)
+                : requireNonNull(clients.get(region)).records(plan.dataset());
+        return source.getAllAsync(keys, options)
                 .handleAsync(
                         (result, failure) -> {
                             long endMs = loop.nowMs();

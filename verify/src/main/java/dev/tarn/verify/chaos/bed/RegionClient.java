@@ -37,7 +37,7 @@ public final class RegionClient implements AutoCloseable {
         }
     }
 
-    private record Resolving(Transport sockets, String region) implements Transport {
+    record Resolving(Transport sockets, String region) implements Transport {
         @Override
         public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
             return sockets.call(Network.resolve(region, address), call, timeoutMs);

@@ -3,6 +3,8 @@ package dev.tarn.verify.chaos.bed;
 import static dev.tarn.local.Layout.REGIONS;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.embedded.EmbeddedOptions;
+import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.local.Installation;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
@@ -85,6 +87,15 @@ public final class Testbed implements AutoCloseable {
     /** Connects in the background. The caller closes it. */
     public RegionClient newClient(String region) {
         return new RegionClient(cluster.config(), region);
+    }
+
+    /** Loads in the background, from what the region's last reader left. The caller closes it. */
+    public EmbeddedReader newEmbeddedReader(TarnClient client, String dataset, List<Integer> partitions) {
+        Path files = dir.resolve("data").resolve("embedded-" + client.region() + "-" + dataset);
+        return EmbeddedReader.start(
+                client,
+                EmbeddedOptions.of(dataset, files).withPartitions(partitions),
+                sockets -> new RegionClient.Resolving(sockets, client.region()));
     }
 
     /** As a producer in the region sees it. The caller closes it. */

@@ -57,6 +57,10 @@ public final class Scenarios {
             new Scenario(
                     "disk-full", "A leader's disk is full through a push, and then a log node's", Damage::fullDisk),
             new Scenario("malformed-record", "Malformed records are in the stream log", Damage::malformedRecords),
+            new Scenario(
+                    "embedded",
+                    "Embedded readers go through swaps, a paused source, a restart and the loss of their region's servers",
+                    EmbeddedReaders::throughFaults),
             new Scenario("region-drain", "A region is drained through a push, and restored", Drains::region),
             new Scenario("rolling-restart", "Every node is restarted in turn, as for an upgrade", Restarts::rolling),
             new Scenario("server-drain", "A server is drained, restarted and restored", Drains::server),
