@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
         description = "Run a workload file on a throwaway local cluster, or on the one that --cluster names.",
         subcommands = {
             PeersCommand.class,
-            ColdBenchCommand.class,
+            DenseBenchCommand.class,
             SavingsBenchCommand.class,
             GatewayBenchCommand.class,
             ControlBenchCommand.class,

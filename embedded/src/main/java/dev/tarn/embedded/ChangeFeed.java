@@ -7,7 +7,7 @@ import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.FeedChunk;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;

@@ -21,6 +21,7 @@ import dev.tarn.server.feed.EmbeddedBudgets;
 import dev.tarn.server.feed.FeedServer;
 import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.Host;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.feed.Replicas;
 import dev.tarn.server.feed.Room;
 import dev.tarn.server.feed.ServerDisk;
@@ -158,6 +159,11 @@ public final class ServerCore implements CallHandler {
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();
+    }
+
+    /** From now on, files that don't fit in this memory are read directly. Until then all are mapped. */
+    public void keepWithin(MemoryKeeper.Memory memory) {
+        resources.loop().execute(new MemoryKeeper(resources, replicas, activity, memory)::start);
     }
 
     private void followControl() {

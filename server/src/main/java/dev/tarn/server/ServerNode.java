@@ -53,6 +53,7 @@ public final class ServerNode implements RunningNode {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
+        core.keepWithin(new MachineMemory(Threads.memoryBytes(bytesFrom(MEMORY_VARIABLE))));
         if (Boolean.getBoolean("tarn.rehearse")) {
             Thread.ofPlatform()
                     .daemon()

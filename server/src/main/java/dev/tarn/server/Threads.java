@@ -47,13 +47,17 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */
     public static Resources.Machine machine(Optional<Long> diskLimit, Optional<Long> memoryLimit) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long memoryBytes = memoryLimit.orElse(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        long memoryBytes = memoryBytes(memoryLimit);
         return new Resources.Machine(
                 new SecureRandom().nextLong(),
                 diskLimit.orElse(0L),
                 heapBytes,
                 Math.max(memoryBytes / 16, (memoryBytes - heapBytes) / 2));
+    }
+
+    static long memoryBytes(Optional<Long> limit) {
+        return limit.orElse(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     }
 
     private Resources.Lane lane(String job, int socketThreads, int priority) {

@@ -10,16 +10,24 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.io.Libc;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,12 +60,8 @@ class ColdReadTest {
                 .setSet(codec.updates().fromJava(Map.of("n", 1)))
                 .setSchemaFingerprint(schema));
         rig.append(Rig.record(STREAMED).setPut(ByteString.copyFrom(value(2))).setSchemaFingerprint(schema));
-        // After a restart no page is mapped, which would keep it in memory.
         server = rig.server("c");
-        server.stop();
-        server.start();
-        rig.awaitServing("c");
-        rig.loop.runFor(500);
+        rig.loop.runFor(1_000);
     }
 
     @AfterEach
@@ -66,39 +70,101 @@ class ColdReadTest {
     }
 
     @Test
-    void aColdEntry() throws Exception {
-        evict("blocks");
-        assertSetAsideOnce(PUSHED, value(0));
-        assertThat(server.meters.counter("tarn.read.cold.keys").count()).isEqualTo(1);
+    @Timeout(120)
+    void anEntryThatDoesNotFitIsReadFromTheDiskOnce() throws Exception {
+        restartWith(10_000);
+        assertThat(cachedBytes("blocks")).isZero();
+        assertThat(read(PUSHED, STREAMED)).containsExactly(value(0), value(2));
+        assertThat(coldKeys()).isEqualTo(2);
+        // The cache is filled after the reply.
+        double coldKeys;
+        do {
+            coldKeys = coldKeys();
+            read(PUSHED, STREAMED);
+        } while (coldKeys() > coldKeys);
+        assertThat(readAtOnce(PUSHED, STREAMED)).containsExactly(value(0), value(2));
+        assertThat(coldKeys()).isEqualTo(coldKeys);
+        assertThat(cachedBytes("blocks")).isZero();
     }
 
     @Test
-    void aColdPageOfTheIndex() throws Exception {
-        evict("index");
-        assertSetAsideOnce(PUSHED, value(0));
+    void soIsTheRowUnderAPartialUpdate() throws Exception {
+        restartWith(10_000);
+        assertThat(read(UPDATED)).containsExactly(value(1));
+        assertThat(cachedBytes("blocks")).isZero();
     }
 
     @Test
-    void aColdRowUnderAPartialUpdate() throws Exception {
-        evict("blocks");
-        assertSetAsideOnce(UPDATED, value(1));
+    void anIndexThatDoesNotFitIsSearchedOffTheNetworkThread() throws Exception {
+        restartWith(0);
+        CompletableFuture<Thread> answering = new CompletableFuture<>();
+        server.onReply = () -> answering.complete(Thread.currentThread());
+        assertThat(read(Rig.keys(4).getLast())).containsExactly((byte[]) null);
+        assertThat(answering.resultNow()).isNotSameAs(Thread.currentThread());
     }
 
-    private void assertSetAsideOnce(String key, byte[] expected) {
-        List<CompletableFuture<GetReply>> replies = server.serveTogether(Stream.of(key, STREAMED)
-                .map(text -> new GetRequest(Rig.DATASET, 1, new byte[][] {text.getBytes(UTF_8)}, new long[1], 0, null)
-                        .checkedByCaller())
-                .toList());
-        assertThat(replies.get(0)).isNotDone();
-        assertThat(replies.get(1).resultNow().values()[0]).isEqualTo(value(2));
-        assertThat(rig.await(replies.get(0)).values()[0]).isEqualTo(expected);
-        assertThat(server.read(1, key, 0, 0).resultNow().values()[0]).isEqualTo(expected);
+    @Test
+    void filesThatFitAreLoadedAndThenAnsweredAtOnce() throws Exception {
+        restartWith(1 << 20);
+        assertThat(cachedBytes("blocks")).isPositive();
+        assertThat(readAtOnce(PUSHED, UPDATED, STREAMED)).containsExactly(value(0), value(1), value(2));
+        assertThat(coldKeys()).isZero();
     }
 
-    private void evict(String name) throws IOException, InterruptedException {
-        Path file = server.files(name).getFirst();
-        Process dd = new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none").start();
-        assertThat(dd.waitFor()).isZero();
+    @Test
+    void filesLeaveMemoryAndComeBackAsItShrinksAndGrows() throws Exception {
+        restartWith(1 << 20);
+        server.memoryBytes = 10_000L;
+        rig.loop.runFor(1_000);
+        assertThat(cachedBytes("blocks")).isZero();
+        assertThat(read(PUSHED)).containsExactly(value(0));
+        server.memoryBytes = 1L << 20;
+        rig.loop.runFor(1_000);
+        assertThat(readAtOnce(STREAMED)).containsExactly(value(2));
+        assertThat(coldKeys()).isOne();
+    }
+
+    /** As after a restart of its machine, no page of the base is in memory. */
+    private void restartWith(long memoryBytes) throws IOException {
+        server.stop();
+        for (String name : List.of("blocks", "index")) {
+            Libc.dropPages(server.files(name).getFirst(), 0, 1 << 20);
+        }
+        server.memoryBytes = memoryBytes;
+        server.start();
+        rig.awaitServing("c");
+        rig.loop.runFor(1_000);
+    }
+
+    private List<byte[]> read(String... keys) {
+        return Arrays.asList(serve(keys).orTimeout(1, TimeUnit.MINUTES).join().values());
+    }
+
+    private List<byte[]> readAtOnce(String... keys) {
+        return Arrays.asList(serve(keys).resultNow().values());
+    }
+
+    private CompletableFuture<GetReply> serve(String... keys) {
+        byte[][] bytes = Stream.of(keys).map(key -> key.getBytes(UTF_8)).toArray(byte[][]::new);
+        GetRequest get = new GetRequest(Rig.DATASET, 1, bytes, new long[keys.length], 0, null);
+        return server.serveTogether(List.of(get.checkedByCaller())).getFirst();
+    }
+
+    private double coldKeys() {
+        return server.meters.counter("tarn.read.cold.keys").count();
+    }
+
+    /** How much of a file is in the page cache, by whole pages. */
+    private long cachedBytes(String name) throws IOException {
+        try (FileChannel file = FileChannel.open(server.files(name).getFirst());
+                Arena arena = Arena.ofConfined()) {
+            MemorySegment pages = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+            return LongStream.range(0, pages.byteSize() / Libc.PAGE_BYTES)
+                            .filter(page ->
+                                    pages.asSlice(page * Libc.PAGE_BYTES, 1).isLoaded())
+                            .count()
+                    * Libc.PAGE_BYTES;
+        }
     }
 
     private byte[] value(int n) {

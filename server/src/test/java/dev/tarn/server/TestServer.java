@@ -25,6 +25,7 @@ import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.work.Resources;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,13 @@ final class TestServer implements Transport {
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
+    volatile Runnable onReply = () -> {};
     long readP99Micros;
+
+    /** If set, files that don't fit in so many bytes are read directly, and reads that are set aside get real threads. */
+    @Nullable
+    Long memoryBytes;
+
     Resources.Machine machine = Resources.Machine.roomy(1);
 
     private final Rig rig;
@@ -85,7 +93,20 @@ final class TestServer implements Transport {
                 machine);
         process = new Incarnation(
                 ServerCore.start(rig.cluster, node, resources, catalog, () -> readP99Micros),
-                new ReadService(catalog, loop, work, meters));
+                new ReadService(catalog, loop, memoryBytes == null ? work : ForkJoinPool.commonPool(), meters));
+        if (memoryBytes != null) {
+            process.core().keepWithin(new MemoryKeeper.Memory() {
+                @Override
+                public long forFiles() {
+                    return Objects.requireNonNull(memoryBytes);
+                }
+
+                @Override
+                public long forFilesAndCache(long cacheBytes) {
+                    return forFiles() + (64 << 20);
+                }
+            });
+        }
     }
 
     void stop() {
@@ -198,6 +219,7 @@ final class TestServer implements Transport {
 
             @Override
             public void reply(ByteBuf allocated) {
+                onReply.run();
                 try {
                     reply.complete(ReplyCodec.read(allocated, get));
                 } catch (TarnException damaged) {

@@ -14,6 +14,7 @@ import dev.tarn.protocol.batch.Coding;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +44,15 @@ public final class Base implements AutoCloseable {
     private volatile boolean closed;
     private volatile long syncedBytes;
     private volatile Arrivals arrivals;
+    private final Residence dataResidence = new Residence(this::files, () -> mapped(SealedBase::data));
+    private final Residence indexResidence = new Residence(List::of, () -> mapped(SealedBase::index));
 
     private Base(Path directory, FrameFile blocks, @Nullable SealedBase sealed) {
         this.directory = directory;
         this.blocks = blocks;
         this.sealed = sealed;
         arrivals = new Arrivals(blocks.size() == 0);
+        blocks.appender().resideIn(dataResidence);
     }
 
     /** Creates a base, or reopens one. If it was not sealed, it resumes after its last whole block. */
@@ -105,14 +109,13 @@ public final class Base implements AutoCloseable {
 
     /** Whether enough has been appended to make a {@link #sync} worth while. */
     public boolean needsSync() {
-        return !sealed() && blocks.size() - syncedBytes >= SYNC_EVERY_BYTES;
+        return !sealed() && !blocks.appender().isDirect() && blocks.size() - syncedBytes >= SYNC_EVERY_BYTES;
     }
 
     /** Takes load off the seal. Appending goes on meanwhile. */
     public void sync() {
         long size = blocks.size();
         namingDamage(() -> Disk.sync(blocks.path()));
-        PageCache.passed(blocks.path(), syncedBytes, size);
         syncedBytes = size;
     }
 
@@ -137,7 +140,6 @@ public final class Base implements AutoCloseable {
 
     private void readFile(Portion portion) {
         try (FrameReader reader = blocks.readNear(portion.to())) {
-            long start = reader.position();
             while (reader.hasNext() && !portion.full) {
                 Frame frame = reader.next();
                 if (frame.to() > portion.to()) {
@@ -145,7 +147,6 @@ public final class Base implements AutoCloseable {
                     portion.add(frame);
                 }
             }
-            PageCache.passed(blocks.path(), start, reader.position());
         }
     }
 
@@ -187,9 +188,12 @@ public final class Base implements AutoCloseable {
         } finally {
             Disk.delete(draft);
         }
+        blocks.appender().finish();
         arrivals.release();
         arrivals = new Arrivals(false);
-        sealed = SealedBase.open(blocks.path(), directory.resolve(INDEX));
+        SealedBase opened = SealedBase.open(blocks.path(), directory.resolve(INDEX));
+        opened.blocks().appender().resideIn(dataResidence);
+        sealed = opened;
     }
 
     /** How a sealed base stores its values. All other methods, and look-ups, give them as stored. */
@@ -244,9 +248,29 @@ public final class Base implements AutoCloseable {
         SealedBase base = requireSealed();
         long indexBytes = Math.min(maxBytes, base.index().memory().byteSize());
         useMappings(() -> {
-            base.index().load(indexBytes);
-            base.data().load(Math.min(maxBytes - indexBytes, blocks.size()));
+            base.index().load(0, indexBytes);
+            if (!blocks.appender().isDirect()) {
+                base.data().load(0, Math.min(maxBytes - indexBytes, blocks.size()));
+            }
         });
+    }
+
+    public Residence dataResidence() {
+        return dataResidence;
+    }
+
+    /** It has no bytes until the base is sealed. */
+    public Residence indexResidence() {
+        return indexResidence;
+    }
+
+    private List<FrameFile> files() {
+        return List.of(blocks);
+    }
+
+    private List<Mapping> mapped(Function<SealedBase, Mapping> part) {
+        SealedBase base = sealed;
+        return base == null ? List.of() : List.of(part.apply(base));
     }
 
     public long diskBytes() {

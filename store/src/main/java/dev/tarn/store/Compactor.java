@@ -72,6 +72,7 @@ final class Compactor {
     void merge(List<Segment> run, long trim) {
         long from = run.getFirst().from;
         FrameFile draft = new FrameFile(files.draft(), from);
+        draft.appender().resideIn(table.residence);
         Path target = files.newSegment(from);
         Segment.Summary summary;
         try {
@@ -80,7 +81,9 @@ final class Compactor {
             sync(table.segments().stream()
                     .filter(segment -> !run.contains(segment))
                     .toList());
-            Disk.publish(draft.path(), target);
+            Disk.sync(draft.path());
+            draft.appender().finish();
+            Disk.rename(draft.path(), target);
         } catch (RuntimeException e) {
             Disk.delete(draft.path());
             Disk.delete(target);

@@ -2,8 +2,7 @@ package dev.tarn.store;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.store.io.Trash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -66,6 +65,11 @@ final class Disk {
     /** After a power loss the target is either missing or whole. */
     static void publish(Path draft, Path target) {
         sync(draft);
+        rename(draft, target);
+    }
+
+    /** The same for a draft that is synced. */
+    static void rename(Path draft, Path target) {
         try {
             Files.move(draft, target, ATOMIC_MOVE);
         } catch (IOException e) {
@@ -77,9 +81,7 @@ final class Disk {
     /** Deletes a file, or a directory with all in it, if it is there. */
     static void delete(Path path) {
         try {
-            if (Files.exists(path)) {
-                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            Trash.delete(path);
         } catch (IOException e) {
             throw Failures.io("delete", path, e);
         }

@@ -1,8 +1,12 @@
 package dev.tarn.store;
 
+import static dev.tarn.store.io.DirectInput.PIECE_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tarn.store.io.EntryCache;
+import dev.tarn.store.io.Libc;
+import dev.tarn.store.io.WritePace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends to a file, which it opens for each write. While it {@linkplain #gather gathers}, bytes wait in memory until
  * they fill a huge page. Linux then caches the file in huge pages, which are cheaper to write, sync, map and read.
- * Thread-safe.
+ *
+ * <p>A file that doesn't fit in memory is written behind instead: each piece goes to the disk as soon as it is full, at
+ * an even pace, and soon leaves the page cache. Thread-safe.
  */
 final class FileAppender {
     static final int PAGE_BYTES = 2 << 20;
@@ -25,7 +31,16 @@ final class FileAppender {
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16 / PAGE_BYTES, 1, 64));
     private static final Queue<ByteBuffer> SPARE_PAGES = new ConcurrentLinkedQueue<>();
 
+    /** So much of the end of a file that is written behind stays in memory, for the followers that are about to ask. */
+    private static final long KEPT_BYTES = 2 << 20;
+
     private final Path path;
+    private volatile @Nullable Residence residence;
+
+    /** The file has been sent to the disk below this. */
+    private long sent;
+
+    private volatile long cachedFrom;
     private volatile long written;
     /** Holds the bytes that follow those written. */
     private @Nullable ByteBuffer page;
@@ -33,11 +48,63 @@ final class FileAppender {
     FileAppender(Path path, long size) {
         this.path = path;
         written = size;
+        sent = size;
+        cachedFrom = size == 0 ? 0 : Long.MAX_VALUE;
+    }
+
+    void resideIn(Residence where) {
+        residence = where;
+    }
+
+    /** Null unless the file is cold. */
+    @Nullable
+    EntryCache cache() {
+        Residence where = residence;
+        return where == null ? null : where.cache();
+    }
+
+    boolean isDirect() {
+        Residence where = residence;
+        return where != null && where.state() == Residence.State.DIRECT;
+    }
+
+    /** From here on the file has just been written, and is in the page cache. */
+    long cachedFrom() {
+        return cachedFrom;
+    }
+
+    /** Sends the full pieces to the disk, or all of a finished file, and frees the pages of earlier ones. */
+    synchronized void writeBehind(boolean finished) {
+        if (cachedFrom == Long.MAX_VALUE) {
+            return;
+        }
+        long end = finished ? written : written & -PIECE_BYTES;
+        boolean onDisk = sent >= end;
+        while (sent < end) {
+            long next = Math.min(end, (sent & -PIECE_BYTES) + PIECE_BYTES);
+            WritePace.write(path, sent, next);
+            sent = next;
+        }
+        if (finished && onDisk) {
+            finish();
+        } else if (end - cachedFrom >= KEPT_BYTES * 3 / 2) {
+            long kept = (end - KEPT_BYTES) & -PIECE_BYTES;
+            Libc.dropPages(path, cachedFrom, kept);
+            cachedFrom = kept;
+        }
+    }
+
+    /** For a file that is all on the disk. */
+    synchronized void finish() {
+        if (isDirect()) {
+            Libc.dropPages(path, 0, written);
+        }
+        cachedFrom = Long.MAX_VALUE;
     }
 
     /** Does nothing while other files hold all the memory that the process has for this. */
     synchronized void gather() {
-        if (page == null && PAGES.tryAcquire()) {
+        if (page == null && !isDirect() && PAGES.tryAcquire()) {
             ByteBuffer spare = SPARE_PAGES.poll();
             page = spare != null ? spare.clear() : ByteBuffer.allocateDirect(PAGE_BYTES);
         }
@@ -95,7 +162,18 @@ final class FileAppender {
     }
 
     private void write(FileChannel channel, ByteBuffer bytes) throws IOException {
-        written = Disk.write(channel, bytes, written);
+        cachedFrom = Math.min(cachedFrom, written & -PIECE_BYTES);
+        if (!isDirect()) {
+            written = Disk.write(channel, bytes, written);
+            return;
+        }
+        // One write may fill one large page, which the kernel would send whole.
+        while (bytes.hasRemaining()) {
+            int length = (int) Math.min(bytes.remaining(), PIECE_BYTES - written % PIECE_BYTES);
+            written = Disk.write(channel, bytes.slice(bytes.position(), length), written);
+            bytes.position(bytes.position() + length);
+            writeBehind(false);
+        }
     }
 
     private void change(Change change) {
@@ -119,6 +197,7 @@ final class FileAppender {
     /** The bytes that were waiting are either still at the page's start, or all in the file. */
     private void undo(long size, FileChannel channel) throws IOException {
         written = Math.min(written, size);
+        sent = Math.min(sent, written);
         if (page != null) {
             page.position((int) (size - written));
         }

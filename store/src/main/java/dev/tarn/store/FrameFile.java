@@ -87,7 +87,7 @@ final class FrameFile {
     /** Starts at the frame that covers the offset, or a little before it. */
     FrameReader readNear(long offset) {
         long start = directory.floor(offset);
-        return new FrameReader(path, start, size, appender::writeUpTo);
+        return FrameReader.of(path, start, size, appender);
     }
 
     /** This file, once it has been renamed. */

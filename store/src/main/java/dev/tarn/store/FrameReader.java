@@ -1,5 +1,7 @@
 package dev.tarn.store;
 
+import dev.tarn.protocol.TarnException;
+import dev.tarn.store.io.DirectInput;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of a file frame by frame, each into the array of the one before. It bypasses the mapping, so that the
- * kernel reads ahead.
+ * kernel reads ahead, and for a file that doesn't fit in memory the page cache too.
  */
 final class FrameReader implements AutoCloseable {
     private static final int BUFFER_BYTES = 32 << 10;
@@ -26,17 +28,37 @@ final class FrameReader implements AutoCloseable {
 
     /** @param beforeReading is told up to which position the file is about to be read */
     FrameReader(Path path, long start, long end, LongConsumer beforeReading) {
+        this(path, start, end, beforeReading, buffered(path, start, end));
+    }
+
+    private FrameReader(Path path, long start, long end, LongConsumer beforeReading, InputStream in) {
         this.beforeReading = beforeReading;
         this.path = path;
         this.position = start;
         this.end = end;
+        this.in = in;
+    }
+
+    /** For a file that the appender writes. */
+    static FrameReader of(Path path, long start, long end, FileAppender appender) {
+        return appender.isDirect()
+                ? new FrameReader(
+                        path, start, end, appender::writeUpTo, new DirectInput(path, start, appender::cachedFrom))
+                : new FrameReader(path, start, end, appender::writeUpTo);
+    }
+
+    private static InputStream buffered(Path path, long start, long end) {
         try {
             FileInputStream file = new FileInputStream(path.toFile());
-            in = new BufferedInputStream(file, Math.clamp(end - start, 1, BUFFER_BYTES));
             file.getChannel().position(start);
+            return new BufferedInputStream(file, Math.clamp(end - start, 1, BUFFER_BYTES));
         } catch (IOException e) {
-            throw Files.exists(path) ? Failures.io("read", path, e) : Failures.corrupt(path + " is missing");
+            throw failure(path, e);
         }
+    }
+
+    private static TarnException failure(Path path, IOException cause) {
+        return Files.exists(path) ? Failures.io("read", path, cause) : Failures.corrupt(path + " is missing");
     }
 
     /** Where the next frame starts. */
@@ -81,7 +103,7 @@ final class FrameReader implements AutoCloseable {
             position += size;
             return frame;
         } catch (IOException e) {
-            throw Failures.io("read", path, e);
+            throw failure(path, e);
         }
     }
 

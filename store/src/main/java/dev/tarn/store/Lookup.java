@@ -3,8 +3,9 @@ package dev.tarn.store;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.store.LookupBatch.Care;
 import dev.tarn.store.LookupBatch.Result;
+import dev.tarn.store.io.Libc;
+import java.lang.foreign.Arena;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,16 @@ public final class Lookup {
 
     private final LookupBatch batch = new LookupBatch();
     private final Care care;
+
+    /** What to do about an entry whose file is not in memory. */
+    public enum Care {
+        /** Read it through the mapping, and keep it out of the cache. */
+        TRUSTING,
+        /** Take it from the cache, and never wait. */
+        WARY,
+        /** Take it from the cache, or else wait for the disk. */
+        LOADING
+    }
 
     /** Thrown by a {@linkplain Care#WARY wary} look-up that would have to wait for the disk. */
     public static final class Cold extends RuntimeException {
@@ -71,19 +82,30 @@ public final class Lookup {
     private void locate(byte[] key, Source source) {
         batch.clear();
         batch.add(key, 0, key.length, KeyHash.of(key), source);
-        batch.locate(care);
+        batch.locate();
     }
 
     private Result read(byte[] key, Source source) {
         locate(key, source);
-        if (care == Care.WARY && !batch.isResident(0)) {
-            throw new Cold();
-        }
-        Result result = batch.read(0);
+        ColdEntry cold = care == Care.TRUSTING ? null : ColdEntry.of(batch.probe(0));
+        Result result = cold == null ? batch.read(0) : read(cold);
         return switch (result) {
             case FOUND, ABSENT, DELTA -> result;
             case CLOSED -> throw new Failed(ErrorCode.UNAVAILABLE, "The version's files are closed", null);
             case CORRUPT -> throw new Failed(ErrorCode.CORRUPT, "An entry is damaged", batch.damagedBase(0));
         };
+    }
+
+    private Result read(ColdEntry entry) {
+        try (Arena arena = Arena.ofConfined()) {
+            if (!entry.fetchFromMemory(Libc.allocate(entry.bufferBytes(), arena), 0)) {
+                if (care == Care.WARY) {
+                    throw new Cold();
+                }
+                entry.fetchFromDisk();
+            }
+            entry.remember();
+            return batch.read(0);
+        }
     }
 }

@@ -4,9 +4,6 @@ import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.Probe.Stop;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #clear}, {@link #add} each key, {@link #run}, then {@link #read} each. Every stage is a tight loop over all
  * keys, so that their cache misses overlap. A stream position that was seen before {@code run} holds for the answers.
  *
- * <p>To keep cold reads off an event loop, {@link #locate(Care) locate} the keys warily in place of {@code run}. Then
- * read those that are {@link #isResident resident}, and leave the others to a thread that may wait.
+ * <p>For keys whose source {@linkplain Source#isCold is cold}, have a {@link ColdBatch} fetch the entries once they are
+ * {@linkplain #locate located}.
  */
 public final class LookupBatch {
     public enum Result {
@@ -29,16 +26,6 @@ public final class LookupBatch {
         CORRUPT,
         /** A store is closed, the base is not sealed, or the stream is trimmed past the cut. */
         CLOSED
-    }
-
-    /** What to do about keys that are not in memory. */
-    public enum Care {
-        /** Nothing: touching one waits for the disk, page by page. */
-        TRUSTING,
-        /** Never wait. Only the keys that are then {@link #isResident resident} may be read. */
-        WARY,
-        /** Wait until all keys are in memory. */
-        LOADING
     }
 
     /** For {@link #setConditions}. */
@@ -54,8 +41,6 @@ public final class LookupBatch {
     private final Prefetcher prefetcher = new Prefetcher();
     private Probe[] probes = {};
     private int count;
-    private Care care = Care.TRUSTING;
-    private int loadedKeys;
     // The numbers of the keys to search for in each store.
     private int[] forStream = {};
     private int[] forBase = {};
@@ -71,13 +56,18 @@ public final class LookupBatch {
     private long touched;
 
     public void clear() {
-        for (int i = 0; i < count; i++) {
-            probes[i].release();
-        }
-        count = 0;
+        removeFrom(0);
         if (buffer.length > KEPT_BUFFER_BYTES) {
             buffer = new byte[0];
         }
+    }
+
+    /** Takes back the keys that were added last, before they are located. */
+    public void removeFrom(int first) {
+        for (int i = first; i < count; i++) {
+            probes[i].release();
+        }
+        count = first;
     }
 
     /**
@@ -132,30 +122,7 @@ public final class LookupBatch {
 
     /** Finds where each key's entry lies, from the indexes alone. */
     public void locate() {
-        locate(Care.TRUSTING);
-    }
-
-    public void locate(Care care) {
-        this.care = care;
         search();
-        if (care == Care.LOADING) {
-            load(probe -> probe.stop == Stop.COLD_INDEX);
-            for (int i = 0; i < count; i++) {
-                if (probes[i].stop == Stop.COLD_INDEX) {
-                    start(probes[i]);
-                }
-            }
-            loadedKeys = load(Probe::atEntry);
-        }
-    }
-
-    public Care care() {
-        return care;
-    }
-
-    /** How many keys' entries were read from the disk, if they were located with {@link Care#LOADING}. */
-    public int loadedKeys() {
-        return loadedKeys;
     }
 
     private void search() {
@@ -213,7 +180,7 @@ public final class LookupBatch {
             prefetcher.finish();
         }
         for (int i = 0; i < baseKeys; i++) {
-            probes[forBase[i]].startInBase(care != Care.TRUSTING);
+            probes[forBase[i]].startInBase();
         }
     }
 
@@ -246,31 +213,6 @@ public final class LookupBatch {
         return bytes;
     }
 
-    /** Gives up a located key, so that nothing touches its entry. */
-    public void drop(int key) {
-        probes[key].end(Stop.CLOSED);
-    }
-
-    /** Whether a located key can be read without the disk. Costs a system call. */
-    public boolean isResident(int key) {
-        try {
-            return probes[key].stop != Stop.COLD_INDEX && probes[key].isResident();
-        } catch (IllegalStateException _) {
-            return false;
-        }
-    }
-
-    /** Brings in what the keys read next, with one disk read each, all at once. Returns how many keys were cold. */
-    private int load(Predicate<Probe> concerned) {
-        List<Probe> cold = IntStream.range(0, count)
-                .filter(key -> concerned.test(probes[key]) && !isResident(key))
-                .mapToObj(key -> probes[key])
-                .toList();
-        cold.forEach(probe -> probe.mapping().startLoading(probe.position, probe.nextBytes()));
-        cold.forEach(probe -> probe.mapping().awaitLoading(probe.position, probe.nextBytes()));
-        return cold.size();
-    }
-
     /**
      * Copies a located key's entry into the {@link #buffer} and checks it there, so that nothing that happens to the
      * file afterwards matters. The accessors below describe it until the next read.
@@ -298,7 +240,7 @@ public final class LookupBatch {
         }
         return switch (probe.stop) {
             case ABSENT -> Result.ABSENT;
-            case CLOSED, COLD_INDEX, UNCHANGED -> Result.CLOSED;
+            case CLOSED, UNCHANGED -> Result.CLOSED;
             default -> Result.CORRUPT;
         };
     }

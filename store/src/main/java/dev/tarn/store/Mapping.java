@@ -1,57 +1,76 @@
 package dev.tarn.store;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tarn.store.io.DirectFile;
+import dev.tarn.store.io.DirectInput;
+import dev.tarn.store.io.EntryCache;
+import dev.tarn.store.io.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file mapped for random reads. Once it is closed, an access throws IllegalStateException. If the file is cut short
  * beneath it, an access throws InternalError.
  */
 final class Mapping implements AutoCloseable {
-    private static final int MADV_RANDOM = 1;
-    private static final int MADV_WILLNEED = 3;
-    private static final int MADV_POPULATE_READ = 22;
-    private static final int MADV_COLLAPSE = 25;
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
-    /** A multiple of every page size in use. */
-    private static final int LOAD_BYTES = 128 << 10;
-
-    private static final MethodHandle MADVISE =
-            libc("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    private static final long PAGE_BYTES = pageBytes();
+    private static final AtomicLong LAST_ID = new AtomicLong();
 
     @SuppressWarnings("FieldCanBeFinal") // A constant would let the compiler remove the loop in raisePendingFault.
     private static volatile int pollRounds = 2;
 
-    private final Arena arena;
+    /** No other file of this process has had it. */
+    final long id;
+
     private final MemorySegment memory;
+    private final @Nullable Backing backing;
     private volatile boolean closed;
 
+    /** @param frames null for an index */
+    private record Backing(
+            Path path,
+            Arena arena,
+            DirectFile direct,
+            @Nullable FrameFile frames) {}
+
+    /** Stands for a part of a file that has been read into a buffer. It is never closed. */
+    Mapping(MemorySegment buffer) {
+        id = 0;
+        memory = buffer;
+        backing = null;
+    }
+
     /** Maps {@code capacity} bytes. Those past the file's end can be read once they have been appended. */
-    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the mapping.
+    Mapping(FrameFile frames, long capacity) {
+        this(frames.path(), capacity, frames);
+    }
+
     Mapping(Path path, long capacity) {
+        this(path, capacity, null);
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the mapping.
+    private Mapping(Path path, long capacity, @Nullable FrameFile frames) {
+        id = LAST_ID.incrementAndGet();
         try (FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             long size = channel.size();
-            arena = Arenas.create();
+            Arena arena = Arenas.create();
+            backing = new Backing(path, arena, new DirectFile(path), frames);
             memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
             // The JDK extends the file to the mapping's size.
             channel.truncate(size);
         } catch (IOException e) {
             throw Failures.io("map", path, e);
         }
-        advise(0, capacity, MADV_RANDOM);
+        advise(0, capacity, Libc.MADV_RANDOM);
     }
 
     /**
@@ -80,63 +99,76 @@ final class Mapping implements AutoCloseable {
         MemorySegment.copy(memory, JAVA_BYTE, position, target, start, length);
     }
 
-    boolean isResident(long position, long length) {
-        return memory.asSlice(position, length).isLoaded();
+    /** The bytes that the file has. */
+    long size() {
+        FrameFile frames = backing().frames();
+        return frames == null ? memory.byteSize() : Math.min(frames.size(), memory.byteSize());
     }
 
-    /** Has the kernel read a range in one go, and doesn't wait for it. */
-    void startLoading(long position, long length) {
-        advise(position, length, MADV_WILLNEED);
+    /** Null unless the file is cold, and its entries should be read {@linkplain #direct directly}. */
+    @Nullable
+    EntryCache cache() {
+        FrameFile frames = backing == null ? null : backing.frames();
+        return frames == null ? null : frames.appender().cache();
+    }
+
+    DirectFile direct() {
+        return backing().direct();
+    }
+
+    /** Whether the bytes before a position may not be on the disk yet. A direct read would wait until they are. */
+    boolean isJustWritten(long end) {
+        return end > Objects.requireNonNull(backing().frames()).appender().cachedFrom();
+    }
+
+    /** Costs a system call. A closed file has nothing left to load. */
+    synchronized boolean isLoaded(long position) {
+        return closed || memory.asSlice(position, 1).isLoaded();
     }
 
     /**
-     * Waits until a range is in memory and mapped, on Linux from 5.14 on. It waits in native code: a page fault in Java
+     * Reads a range into memory and maps its pages. It waits in native code, on Linux from 5.14 on: a page fault in Java
      * code would keep the whole JVM from a safepoint, and so stall all reads at the next collection.
      */
-    void awaitLoading(long position, long length) {
-        advise(position, length, MADV_POPULATE_READ);
+    void load(long from, long to) {
+        for (long huge = from & -Libc.HUGE_PAGE_BYTES; huge < to; huge += Libc.HUGE_PAGE_BYTES) {
+            long end = Math.min(to, huge + Libc.HUGE_PAGE_BYTES);
+            // The kernel caps the read-ahead of one call.
+            for (long at = huge; at < end; at += DirectInput.PIECE_BYTES) {
+                advise(at, Math.min(DirectInput.PIECE_BYTES, end - at), Libc.MADV_WILLNEED);
+            }
+            advise(huge, end - huge, Libc.MADV_POPULATE_READ);
+            // A huge page, where the kernel has them for files: a random read's page walk costs as much as its data.
+            if (end - huge == Libc.HUGE_PAGE_BYTES) {
+                advise(huge, Libc.HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE);
+            }
+        }
     }
 
-    /** Reads the first bytes into memory and maps their pages. */
-    void load(long length) {
-        // The kernel caps the read-ahead of one call.
-        for (long at = 0; at < length; at += LOAD_BYTES) {
-            memory.asSlice(at, Math.min(LOAD_BYTES, length - at)).load();
-        }
-        // Huge pages, where the kernel has them for files: a random read's page walk costs as much as its data.
-        for (long at = 0; at + HUGE_PAGE_BYTES <= length; at += HUGE_PAGE_BYTES) {
-            advise(at, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+    /** Frees the pages of a file of entries. An index that doesn't fit keeps those that the kernel leaves it. */
+    void unload() {
+        if (backing().frames() != null) {
+            advise(0, memory.byteSize(), Libc.MADV_DONTNEED);
+            Libc.dropPages(backing().path(), 0, size());
         }
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         closed = true;
         Prefetcher.awaitLists();
-        arena.close();
+        backing().direct().close();
+        backing().arena().close();
     }
 
-    /** Advice is only a hint, so its result is ignored. */
-    private void advise(long position, long length, int advice) {
-        long start = position & -PAGE_BYTES;
-        try {
-            int _ = (int) MADVISE.invokeExact(memory.address() + start, position + length - start, advice);
-        } catch (Throwable e) {
-            throw new IllegalStateException("madvise failed", e);
+    /** Under the lock, since the addresses of a closed mapping may be anything's. */
+    private synchronized void advise(long position, long length, int advice) {
+        if (!closed && length > 0) {
+            Libc.advise(memory.address() + position, length, advice);
         }
     }
 
-    private static long pageBytes() {
-        try {
-            return (int) libc("getpagesize", FunctionDescriptor.of(JAVA_INT)).invokeExact();
-        } catch (Throwable e) {
-            throw new IllegalStateException("getpagesize failed", e);
-        }
-    }
-
-    @SuppressWarnings("restricted")
-    static MethodHandle libc(String name, FunctionDescriptor signature) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    private Backing backing() {
+        return Objects.requireNonNull(backing);
     }
 }

@@ -18,13 +18,8 @@ final class Probe {
         /** The caller holds the value already. */
         UNCHANGED,
         CORRUPT,
-        CLOSED,
-        /** The walk would go on in a part of the base's index that is not in memory. */
-        COLD_INDEX
+        CLOSED
     }
-
-    /** Longer walks through a base's index are rare, and few of those cross into another page. */
-    private static final int USUAL_WALK_BYTES = 8 * BaseSlots.SLOT_BYTES;
 
     int keyStart;
     int keyLength;
@@ -157,7 +152,7 @@ final class Probe {
     void start() {
         indexHash = source().indexHash(keyBytes(), keyStart, keyLength);
         if (!searchStream(source().stream.table().index())) {
-            startInBase(false);
+            startInBase();
         }
     }
 
@@ -166,18 +161,14 @@ final class Probe {
         return searchStream(source().index);
     }
 
-    /**
-     * The second half, for a key that the stream has been found not to have.
-     *
-     * @param wary whether to end at COLD_INDEX rather than wait for the disk
-     */
-    void startInBase(boolean wary) {
+    /** The second half, for a key that the stream has been found not to have. */
+    void startInBase() {
         if (!source().isReadable()) {
             end(Stop.CLOSED);
         } else if (heldPosition == 0 && source().checkpoint == null) {
             end(Stop.UNCHANGED);
         } else {
-            enter(mayNamePart() ? source().second : source().first, wary);
+            enter(mayNamePart() ? source().second : source().first);
         }
     }
 
@@ -192,22 +183,22 @@ final class Probe {
         return base == null && source().isReadable();
     }
 
-    /** Whether the bytes at which the walk has stopped are in memory, if there are any. */
-    boolean isResident() {
-        return nextBytes() == 0 || mapping().isResident(position, nextBytes());
+    /** Of the key, by a seed that only its replica knows. */
+    long indexHash() {
+        return indexHash;
     }
 
-    /** How much of the mapping the walk reads next, from its position on. */
-    long nextBytes() {
-        return stop == Stop.COLD_INDEX
-                ? Math.min(USUAL_WALK_BYTES, mapping().memory().byteSize() - position)
-                : size;
+    /** Has the entry read from a copy. */
+    void redirect(Mapping copy, long at) {
+        mapping = copy;
+        position = at;
+        fileBytes = at + size;
     }
 
     /** Goes on after a base's entry that was another key's. */
     void resume() {
         SealedBase in = Objects.requireNonNull(base);
-        searchBase(in, in.slots().next(slot), false);
+        searchBase(in, in.slots().next(slot));
     }
 
     /** Ends the walk without an entry. */
@@ -279,27 +270,19 @@ final class Probe {
         }
     }
 
-    private void enter(@Nullable SealedBase next, boolean wary) {
+    private void enter(@Nullable SealedBase next) {
         base = next;
         if (next == null) {
             end(Stop.ABSENT);
-            return;
-        }
-        long home = next.slots().home(hash);
-        if (wary) {
-            mapping = next.index();
-            position = next.slotPosition(home);
-            end(Stop.COLD_INDEX);
-        }
-        if (!wary || isResident()) {
-            searchBase(next, home, wary);
+        } else {
+            searchBase(next, next.slots().home(hash));
         }
     }
 
-    private void searchBase(SealedBase in, long from, boolean wary) {
+    private void searchBase(SealedBase in, long from) {
         slot = in.slots().find(hash, from);
         if (slot == BaseSlots.NONE) {
-            enter(checkpoint() == null ? null : source().second, wary);
+            enter(checkpoint() == null ? null : source().second);
             return;
         }
         if (slot < 0) {

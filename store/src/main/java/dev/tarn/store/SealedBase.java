@@ -63,7 +63,7 @@ record SealedBase(
             throw Failures.damaged(blocksPath);
         }
         FrameFile blocks = new FrameFile(blocksPath, FrameDirectory.decode(header), dataBytes, frame.to());
-        Mapping data = new Mapping(blocksPath, dataBytes);
+        Mapping data = new Mapping(blocks, dataBytes);
         Mapping index = new Mapping(indexPath, indexBytes);
         BaseSlots slots = new BaseSlots(index.memory().asSlice(slotsStart));
         return new SealedBase(blocks, endOffset, ATTEMPTS.intern(attempts.build()), data, index, slots);

@@ -87,7 +87,7 @@ final class Segment {
 
     /** Called once, before any reader can find a location here. */
     void map(long capacity) {
-        mapping = new Mapping(file.path(), capacity);
+        mapping = new Mapping(file, capacity);
     }
 
     Mapping mapping() {

@@ -1,6 +1,7 @@
 package dev.tarn.store;
 
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One replica at one version, as a {@link LookupBatch} reads it. Make it after noting the stream's position. */
@@ -57,6 +58,24 @@ public final class Source {
         first = checkpoint == null ? rows : checkpoint.rows().readable();
         second = checkpoint == null ? null : rows;
         baseUnsealed = (base != null && rows == null) || (checkpoint != null && first == null);
+    }
+
+    /** Whether some of its files are not in memory. A look-up then needs a {@link ColdBatch}, or waits for the disk. */
+    public boolean isCold() {
+        return stream.residence().isCold()
+                || (deltas != null && deltas.residence().isCold())
+                || anyBaseIsCold(Base::dataResidence)
+                || hasColdIndex();
+    }
+
+    /** Whether even locating a key may wait for the disk. */
+    public boolean hasColdIndex() {
+        return anyBaseIsCold(Base::indexResidence);
+    }
+
+    private boolean anyBaseIsCold(Function<Base, Residence> part) {
+        return (pushed != null && part.apply(pushed).isCold())
+                || (checkpoint != null && part.apply(checkpoint.rows()).isCold());
     }
 
     long indexHash(byte[] bytes, int start, int length) {

@@ -89,6 +89,10 @@ public final class StreamStore implements AutoCloseable {
         return state;
     }
 
+    public Residence residence() {
+        return table.residence;
+    }
+
     /** {@link #store} and {@link #show} in one. */
     public boolean apply(FeedChunk chunk) {
         boolean taken = store(chunk);

@@ -3,6 +3,7 @@ package dev.tarn.store;
 import static dev.tarn.store.StreamIndex.NONE;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import dev.tarn.store.Overwrites.Earlier;
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
@@ -21,6 +22,10 @@ final class StreamTable {
 
     final IndexHasher hasher;
     final Overwrites overwrites = new Overwrites();
+
+    final Residence residence = new Residence(
+            () -> Lists.transform(segments(), segment -> segment.file),
+            () -> Lists.transform(segments(), Segment::mapping));
 
     private volatile StreamIndex index;
     private volatile ImmutableList<Segment> segments = ImmutableList.of();
@@ -101,6 +106,7 @@ final class StreamTable {
         do {
             lastId = (lastId + 1) & Segment.MAX_ID;
         } while (table[lastId & mask] != null);
+        file.appender().resideIn(residence);
         Segment segment = new Segment(lastId, from, file, summary);
         table[lastId & mask] = segment;
         byId = table;
@@ -114,6 +120,7 @@ final class StreamTable {
     }
 
     void addLast(Segment segment) {
+        segment.file.appender().resideIn(residence);
         segments =
                 ImmutableList.<Segment>builder().addAll(segments).add(segment).build();
     }

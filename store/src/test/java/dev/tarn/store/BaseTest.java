@@ -190,12 +190,10 @@ class BaseTest {
     void aBaseDeletedUnderALookupReadsAsClosed() {
         Base base = sealedBase(dir.resolve("base"), 2);
         LookupBatch batch = batch(stream, base, 0, 2);
-        batch.locate(LookupBatch.Care.LOADING);
-        assertThat(batch.isResident(0)).isTrue();
+        batch.locate();
         assertThat(batch.locatedBytes(0)).isEqualTo(21);
         base.delete();
         batch.touch();
-        assertThat(batch.isResident(0)).isFalse();
         assertThat(answer(batch, 0)).isEqualTo(CLOSED);
         assertThat(read(stream, base, 0, 3)).containsOnly(CLOSED);
         assertThat(dir.resolve("base")).doesNotExist();

@@ -6,7 +6,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;

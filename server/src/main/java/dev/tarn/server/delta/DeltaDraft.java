@@ -12,7 +12,7 @@ import dev.tarn.records.FieldPart;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;

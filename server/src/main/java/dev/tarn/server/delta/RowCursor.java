@@ -5,7 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;

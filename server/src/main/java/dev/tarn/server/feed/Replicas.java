@@ -11,6 +11,7 @@ import dev.tarn.server.replica.Replica;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Resources;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -241,6 +242,10 @@ public final class Replicas {
                                 stream.diskBytes(), replica.halted() ? 0 : stream.surplusBytes(), stream.memoryBytes()),
                         Room.Use::plus)));
         host.room().judge(uses);
+    }
+
+    Collection<HostedReplica> all() {
+        return hosted.values();
     }
 
     public void describe(ServerReport.Builder report) {

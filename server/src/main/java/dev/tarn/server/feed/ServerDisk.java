@@ -6,8 +6,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -15,6 +13,7 @@ import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.server.replica.ReplicaId;
+import dev.tarn.store.io.Trash;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -68,7 +67,7 @@ public final class ServerDisk implements AutoCloseable {
             try {
                 disk.takeLock();
                 disk.claim("format " + FORMAT + ", node " + node + " of cluster " + clusterId);
-                deleteTree(disk.trash());
+                Trash.delete(disk.trash());
                 return disk;
             } catch (IOException | RuntimeException e) {
                 disk.close();
@@ -254,11 +253,11 @@ public final class ServerDisk implements AutoCloseable {
     /** Moves each directory aside before deleting it, so that a crash can't leave half a store in its place. */
     synchronized void discard(List<Path> stores) {
         try {
-            deleteTree(trash());
+            Trash.delete(trash());
             for (Path store : stores) {
                 if (Files.exists(store)) {
                     Files.move(store, trash(), StandardCopyOption.ATOMIC_MOVE);
-                    deleteTree(trash());
+                    Trash.delete(trash());
                 }
             }
         } catch (IOException e) {
@@ -326,12 +325,6 @@ public final class ServerDisk implements AutoCloseable {
     private static List<Path> children(Path parent) throws IOException {
         try (Stream<Path> paths = Files.list(parent)) {
             return paths.sorted().toList();
-        }
-    }
-
-    private static void deleteTree(Path root) throws IOException {
-        if (Files.exists(root)) {
-            MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

@@ -13,10 +13,16 @@ final class AsideReads {
 
     private static final long MAX_BYTES = 16 << 20;
 
+    /** Must not throw, and must run {@code done} once, on any thread. */
+    @FunctionalInterface
+    interface Read {
+        void start(Runnable done);
+    }
+
     private record Owner(long datasetId, Lane lane) {}
 
     private static final class Backlog {
-        final Queue<Runnable> reads = new ArrayDeque<>();
+        final Queue<Read> reads = new ArrayDeque<>();
         int running;
     }
 
@@ -44,37 +50,37 @@ final class AsideReads {
         bytesByDataset.computeIfPresent(datasetId, (_, held) -> held == size ? null : held - size);
     }
 
-    /** The read must not throw. */
-    void run(long datasetId, Lane lane, Runnable read) {
+    /** A read of the disk lane starts on this thread, if it needn't queue. */
+    void run(long datasetId, Lane lane, Read read) {
         Owner owner = new Owner(datasetId, lane);
         synchronized (this) {
             Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
-            if (backlog.running == lane.threadsPerDataset) {
+            if (backlog.running == lane.readsPerDataset) {
                 backlog.reads.add(read);
                 return;
             }
             backlog.running++;
         }
-        start(owner, read);
+        if (lane == Lane.DISK) {
+            start(owner, read);
+        } else {
+            threads.execute(() -> start(owner, read));
+        }
     }
 
     /** Each read queues for a thread anew, behind those of other datasets. */
-    private void start(Owner owner, Runnable read) {
-        threads.execute(() -> {
-            try {
-                read.run();
-            } finally {
-                Runnable next = takeNext(owner);
-                if (next != null) {
-                    start(owner, next);
-                }
+    private void start(Owner owner, Read read) {
+        read.start(() -> {
+            Read next = takeNext(owner);
+            if (next != null) {
+                threads.execute(() -> start(owner, next));
             }
         });
     }
 
-    private synchronized @Nullable Runnable takeNext(Owner owner) {
+    private synchronized @Nullable Read takeNext(Owner owner) {
         Backlog backlog = backlogs.computeIfAbsent(owner, _ -> new Backlog());
-        Runnable next = backlog.reads.poll();
+        Read next = backlog.reads.poll();
         if (next == null && --backlog.running == 0) {
             backlogs.remove(owner);
         }

@@ -18,6 +18,7 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.EntryCopier;
 import dev.tarn.store.LookupBatch;
+import dev.tarn.store.Source;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -159,15 +160,17 @@ final class BatchRead {
         return new WaitingReads.Goal(request.datasetId(), request.version(), Map.copyOf(awaitedPositions));
     }
 
-    boolean needsDisk(Residency residency, long nowMs) {
-        return residency.needsDisk(lookups, first, end, nowMs);
+    /** Whether it reads files that are not in memory. */
+    boolean isCold() {
+        return partitions.any(Source::isCold);
     }
 
-    /** Leaves the group's look-ups, to be answered later from the request that is returned. */
+    boolean hasColdIndex() {
+        return partitions.any(Source::hasColdIndex);
+    }
+
+    /** A copy of the request, from which it can be answered later. */
     ByteBuf withdraw() {
-        for (int slot = first; slot < end; slot++) {
-            lookups.drop(slot);
-        }
         return request.copy();
     }
 

@@ -9,6 +9,7 @@ import dev.tarn.store.Source;
 import dev.tarn.store.StreamState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,16 @@ final class PartitionReads {
     Held find(DatasetView dataset, int partition, long version, long nowMs) {
         Held known = recent[partition & (RECENT - 1)];
         return known != null && known.partition == partition ? known : open(dataset, partition, version, nowMs);
+    }
+
+    /** Whether that is true of any replica that has been found. */
+    boolean any(Predicate<Source> condition) {
+        for (int i = 0; i < held.size(); i++) {
+            if (condition.test(held.get(i).source)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     Outcome refusal() {

@@ -5,6 +5,7 @@ import dev.tarn.protocol.get.RequestCodec;
 import dev.tarn.protocol.get.View;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
+import dev.tarn.store.ColdBatch;
 import dev.tarn.store.EntryCopier;
 import dev.tarn.store.ExcerptReader;
 import dev.tarn.store.ExcerptTable;
@@ -26,6 +27,7 @@ final class ReadGroup {
     final LookupBatch lookups = new LookupBatch();
     final EntryCopier copier = new EntryCopier(lookups);
     final HotPrefix hotPrefix = new HotPrefix(Shedder::queueNanos);
+    final ColdBatch cold = new ColdBatch(lookups);
 
     /** When the first member came. */
     long startNanos;

@@ -1,18 +1,21 @@
 package dev.tarn.server.read;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.store.ExcerptTable;
-import dev.tarn.store.LookupBatch.Care;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Supplier;
 
 /**
@@ -28,11 +31,14 @@ public final class ReadService implements GetService {
     private final AsideReads asideReads;
     private final ReadMeters meters;
     private final Quotas quotas = new Quotas();
-    private final Residency residency = new Residency();
     private final ExcerptTable excerptTable = new ExcerptTable();
     private final WaitingReads waiting;
     private final FastThreadLocal<ReadGroup> groups;
-    private final FastThreadLocal<ReadGroup> asideGroups;
+    private final Supplier<ReadGroup> newGroup;
+    private final Executor mayBlock;
+
+    /** For reads that are set aside. The last one in is the first out, so few are ever touched. */
+    private final BlockingDeque<ReadGroup> spareGroups = new LinkedBlockingDeque<>(Lane.DISK.readsPerDataset);
 
     public ReadService(Catalog catalog, Loop loop, MeterRegistry registry) {
         this(
@@ -49,8 +55,9 @@ public final class ReadService implements GetService {
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);
-        groups = perThread(() -> new ReadGroup(catalog, excerptTable, math));
-        asideGroups = perThread(() -> new ReadGroup(catalog, excerptTable, math));
+        this.mayBlock = mayBlock;
+        newGroup = () -> new ReadGroup(catalog, excerptTable, math);
+        groups = perThread(newGroup);
     }
 
     private static FastThreadLocal<ReadGroup> perThread(Supplier<ReadGroup> create) {
@@ -86,6 +93,7 @@ public final class ReadService implements GetService {
 
     private void join(ReadGroup group, ByteBuf request, Exchange exchange) {
         BatchRead read = group.add();
+        int firstKey = group.lookups.count();
         try {
             read.parse(request, exchange);
             if (!quotas.admit(read.dataset(), loop)) {
@@ -95,10 +103,14 @@ public final class ReadService implements GetService {
                 throw shed("These keys' prefix is read so often that it holds up other reads, so it is limited");
             }
             read.admit(group.startMs);
+            if (!setAside(read, group.startNanos)) {
+                return;
+            }
         } catch (RuntimeException e) {
-            group.remove(group.size() - 1);
             exchange.fail(TarnException.from(e));
         }
+        group.lookups.removeFrom(firstKey);
+        group.remove(group.size() - 1);
     }
 
     @Override
@@ -106,14 +118,8 @@ public final class ReadService implements GetService {
         ReadGroup group = groups.get();
         try {
             if (group.size() > 0) {
-                long nowMs = loop.nowMs();
-                group.lookups.locate(residency.care());
-                for (int member = group.size() - 1; member >= 0; member--) {
-                    if (setAside(group.get(member), group.startNanos, nowMs)) {
-                        group.remove(member);
-                    }
-                }
-                answer(group, nowMs);
+                group.lookups.locate();
+                answer(group, loop.nowMs());
             }
         } finally {
             group.clear();
@@ -121,30 +127,22 @@ public final class ReadService implements GetService {
     }
 
     /** False if the read can be answered now. */
-    private boolean setAside(BatchRead read, long startNanos, long nowMs) {
-        try {
-            if (read.isAhead() && read.waitMs() > 0) {
-                Aside aside = new Aside(read);
-                waiting.add(
-                        read.awaited(),
-                        Math.min(read.waitMs(), MAX_WAIT_MS),
-                        () -> aside.answer(Lane.WAITING, meters.nanoTime()));
-            } else if (read.needsDisk(residency, nowMs)) {
-                postpone(read, Lane.WAITING, startNanos);
-            } else {
-                return false;
-            }
-        } catch (TarnException e) {
-            read.exchange().fail(e);
+    private boolean setAside(BatchRead read, long startNanos) {
+        if (read.isAhead() && read.waitMs() > 0) {
+            Aside aside = new Aside(read);
+            waiting.add(
+                    read.awaited(),
+                    Math.min(read.waitMs(), MAX_WAIT_MS),
+                    () -> aside.answer(Lane.WAITING, meters.nanoTime()));
+        } else if (read.isCold()) {
+            postpone(read, read.hasColdIndex() ? Lane.WAITING : Lane.DISK, startNanos);
+        } else {
+            return false;
         }
         return true;
     }
 
     private void postpone(BatchRead read, Lane lane, long startNanos) {
-        if (lane == Lane.WAITING) {
-            residency.missed();
-            meters.cold.increment();
-        }
         try {
             new Aside(read).answer(lane, startNanos);
         } catch (TarnException e) {
@@ -214,27 +212,64 @@ public final class ReadService implements GetService {
         }
 
         void answer(Lane lane, long startNanos) {
-            asideReads.run(datasetId, lane, () -> {
-                ReadGroup group = asideGroups.get();
+            asideReads.run(datasetId, lane, done -> {
+                ReadGroup group = requireNonNullElseGet(spareGroups.pollFirst(), newGroup);
                 group.startNanos = startNanos;
                 group.lane = lane;
                 try {
-                    if (loop.nowMs() > deadlineMs) {
-                        throw shed("The read's time ran out while it waited");
-                    }
-                    BatchRead read = group.add();
-                    read.parse(request, exchange);
-                    read.admit(loop.nowMs());
-                    group.lookups.locate(Care.LOADING);
-                    meters.coldKeys.increment(group.lookups.loadedKeys());
-                    ReadService.this.answer(group, loop.nowMs());
+                    fetch(group, () -> end(group, done));
+                } catch (Postponed e) {
+                    clear(group, done);
+                    answer(e.lane, startNanos);
                 } catch (RuntimeException e) {
                     exchange.fail(TarnException.from(e));
-                } finally {
-                    group.clear();
+                    clear(group, done);
                     asideReads.release(datasetId, charge);
                 }
             });
+        }
+
+        private void fetch(ReadGroup group, Runnable then) {
+            if (loop.nowMs() > deadlineMs) {
+                throw shed("The read's time ran out while it waited");
+            }
+            BatchRead read = group.add();
+            read.parse(request.duplicate(), exchange);
+            read.admit(loop.nowMs());
+            group.lookups.locate();
+            if (!read.isCold()) {
+                then.run();
+                return;
+            }
+            long bytes = group.lookups.locatedBytes(0, group.lookups.count());
+            if (bytes > group.lane.maxBytes && group.lane != Lane.LARGE) {
+                throw new Postponed(bytes > Lane.WAITING.maxBytes ? Lane.LARGE : Lane.WAITING);
+            }
+            // The disk's thread ends all reads, so it does no more than copy.
+            boolean copiesOnly = group.lane == Lane.DISK && !read.hasView();
+            group.cold.fetch(copiesOnly ? then : () -> mayBlock.execute(then));
+        }
+
+        private void end(ReadGroup group, Runnable done) {
+            try {
+                if (group.cold.diskReads() > 0) {
+                    meters.cold.increment();
+                    meters.coldKeys.increment(group.cold.diskReads());
+                }
+                ReadService.this.answer(group, loop.nowMs());
+            } catch (RuntimeException e) {
+                exchange.fail(TarnException.from(e));
+            } finally {
+                clear(group, done);
+                asideReads.release(datasetId, charge);
+            }
+        }
+
+        private void clear(ReadGroup group, Runnable done) {
+            group.cold.release();
+            group.clear();
+            spareGroups.offerFirst(group);
+            done.run();
         }
     }
 }

@@ -18,7 +18,7 @@ import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Lookup;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -20,7 +20,7 @@ import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;

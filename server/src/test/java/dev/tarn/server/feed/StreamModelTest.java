@@ -31,7 +31,7 @@ import dev.tarn.store.Arenas;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
-import dev.tarn.store.LookupBatch.Care;
+import dev.tarn.store.Lookup.Care;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -29,9 +29,15 @@ class AsideReadsTest {
     void aBacklogOfLargeReadsDelaysAnotherDatasetByTwoOfThem() {
         List<Integer> order = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
-            reads.run(1, Lane.LARGE, () -> order.add(1));
+            reads.run(1, Lane.LARGE, done -> {
+                order.add(1);
+                done.run();
+            });
         }
-        reads.run(2, Lane.LARGE, () -> order.add(2));
+        reads.run(2, Lane.LARGE, done -> {
+            order.add(2);
+            done.run();
+        });
         assertThat(threads).hasSize(3);
         while (!threads.isEmpty()) {
             threads.remove().run();

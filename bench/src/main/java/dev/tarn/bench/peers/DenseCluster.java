@@ -1,0 +1,104 @@
+package dev.tarn.bench.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.local.Layout;
+import dev.tarn.local.LocalCluster;
+import dev.tarn.local.LocalNode;
+import dev.tarn.local.NodeOptions;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** One region: the measured server on the disk, and in memory a log node, a controller and a server to rebuild. */
+final class DenseCluster implements AutoCloseable {
+    static final String REGION = Layout.REGIONS.getFirst();
+    static final int SERVER_CORES = 4;
+
+    private static final String SERVER = REGION + "-server-1";
+    private static final String PEER = REGION + "-server-2";
+    private static final Set<String> NODES = Set.of(SERVER, PEER, REGION + "-log-1", REGION + "-controller-1");
+    private static final Duration START = Duration.ofMinutes(5);
+
+    private final Path onDisk;
+    private final Path inMemory;
+    private final LocalCluster cluster;
+
+    /** Pins this process to the cores that the server doesn't have. */
+    DenseCluster(Path parent, long heapBytes, long memoryBytes) throws IOException {
+        Cores cores = divideCores();
+        onDisk = Files.createTempDirectory(parent, "tarn-dense-");
+        inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
+        cluster = LocalCluster.create(
+                onDisk,
+                Layout.onFreePorts(2),
+                full -> new ClusterConfig(
+                        full.id(),
+                        full.nodes().stream()
+                                .filter(node -> NODES.contains(node.name()))
+                                .toList()));
+        cluster.tieToThisProcess();
+        for (LocalNode other : cluster.nodes(node -> !node.name().equals(SERVER))) {
+            other.setOptions(new NodeOptions(List.of("-Xmx2g"), List.of()).pinnedTo(Cores.list(cores.others())));
+            Files.createDirectories(requireNonNull(dirOf(other).getParent()));
+            Files.createSymbolicLink(dirOf(other), Files.createDirectory(inMemory.resolve(other.name())));
+        }
+        // It stands for a server that has its machine to itself.
+        List<String> alone = List.of("env", "-u", "TARN_NODES_HERE", "TARN_SERVER_MEMORY_BYTES=" + memoryBytes);
+        server().setOptions(new NodeOptions(List.of("-Xms" + heapBytes, "-Xmx" + heapBytes), alone)
+                .pinnedTo(Cores.list(cores.servers())));
+        Cores.pinThisProcess(cores.others());
+    }
+
+    static Cores divideCores() throws IOException {
+        List<Integer> allowed = Cores.allowed();
+        if (allowed.size() < 2 * SERVER_CORES) {
+            throw new TarnException(ErrorCode.INVALID, "This benchmark needs " + 2 * SERVER_CORES + " cores");
+        }
+        return Cores.divide(allowed, SERVER_CORES);
+    }
+
+    ClusterConfig start() {
+        awaitReady(
+                cluster.nodes(node -> node.role() != Role.SERVER || node.name().equals(SERVER)));
+        return cluster.config();
+    }
+
+    void awaitReady(List<LocalNode> nodes) {
+        if (!cluster.start(nodes, START).isEmpty()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "A node was not ready after " + START.toMinutes() + " min");
+        }
+    }
+
+    void kill(LocalNode node) {
+        cluster.kill(List.of(node));
+    }
+
+    LocalNode server() {
+        return cluster.node(SERVER);
+    }
+
+    LocalNode peer() {
+        return cluster.node(PEER);
+    }
+
+    Path dirOf(LocalNode node) {
+        return cluster.file().resolveSibling(node.config().dir());
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.kill(cluster.nodes());
+        MoreFiles.deleteRecursively(onDisk, RecursiveDeleteOption.ALLOW_INSECURE);
+        MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tarn.store.io;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One context of Linux's AIO, which default containers allow, unlike io_uring. Any thread submits, and the ring's own
+ * thread ends the reads. One that the kernel refuses or fails goes to the fallback, which finds out why.
+ */
+final class AioRing {
+    /** More would only wait in the kernel, where a full queue blocks whoever submits. */
+    private static final int DEPTH = 96;
+
+    // A struct iocb, whose other fields stay 0 for a read.
+    private static final int BLOCK_BYTES = 64;
+    private static final int DESCRIPTOR_AT = 20;
+    private static final int BUFFER_AT = 24;
+    private static final int LENGTH_AT = 32;
+    private static final int POSITION_AT = 40;
+
+    // A struct io_event. Both start with a word of ours, which holds the slot.
+    private static final int EVENT_BYTES = 32;
+    private static final int RESULT_AT = 16;
+
+    private static final ThreadLocal<MemorySegment> POINTERS =
+            ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, DEPTH));
+
+    private final long context;
+    private final Consumer<DiskRead> fallback;
+    private final MemorySegment blocks = Arena.global().allocate(DEPTH * BLOCK_BYTES, BLOCK_BYTES);
+
+    // Guarded by this.
+    private final @Nullable DiskRead[] inFlight = new DiskRead[DEPTH];
+    private final int[] freeSlots = new int[DEPTH];
+    private final Queue<DiskRead> waiting = new ArrayDeque<>();
+    private int freeCount;
+
+    private AioRing(long context, Consumer<DiskRead> fallback) {
+        this.context = context;
+        this.fallback = fallback;
+        for (; freeCount < DEPTH; freeCount++) {
+            freeSlots[freeCount] = freeCount;
+        }
+    }
+
+    /** Empty if the system has no AIO, or no context left. */
+    static Optional<AioRing> open(Consumer<DiskRead> fallback) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment context = arena.allocate(JAVA_LONG);
+            if (Libc.ioSetup(DEPTH, context) < 0) {
+                return Optional.empty();
+            }
+            AioRing ring = new AioRing(context.get(JAVA_LONG, 0), fallback);
+            Thread.ofPlatform().daemon().name("tarn-disk").start(ring::reap);
+            return Optional.of(ring);
+        }
+    }
+
+    void submit(List<DiskRead> reads) {
+        MemorySegment pointers = POINTERS.get();
+        int count = prepare(reads, pointers);
+        while (count > 0) {
+            count = enter(pointers, count) ? 0 : prepare(List.of(), pointers);
+        }
+    }
+
+    /** Gives the free slots to the reads that have waited longest, and returns how many. */
+    private synchronized int prepare(List<DiskRead> reads, MemorySegment pointers) {
+        waiting.addAll(reads);
+        int count = 0;
+        while (freeCount > 0 && !waiting.isEmpty()) {
+            DiskRead read = waiting.remove();
+            int descriptor = read.file().acquire();
+            if (descriptor == DirectFile.NONE) {
+                fallback.accept(read);
+                continue;
+            }
+            int slot = freeSlots[--freeCount];
+            inFlight[slot] = read;
+            long block = (long) slot * BLOCK_BYTES;
+            blocks.set(JAVA_LONG, block, slot);
+            blocks.set(JAVA_INT, block + DESCRIPTOR_AT, descriptor);
+            blocks.set(JAVA_LONG, block + BUFFER_AT, read.target().address());
+            blocks.set(JAVA_LONG, block + LENGTH_AT, read.target().byteSize());
+            blocks.set(JAVA_LONG, block + POSITION_AT, read.position());
+            pointers.setAtIndex(JAVA_LONG, count++, blocks.address() + block);
+        }
+        return count;
+    }
+
+    /** False if the kernel refused some, whose slots are free again. */
+    private boolean enter(MemorySegment pointers, int count) {
+        boolean all = true;
+        for (int next = 0; next < count; ) {
+            long taken = Libc.ioSubmit(context, count - next, pointers.address() + (long) next * Long.BYTES);
+            if (taken > 0) {
+                next += (int) taken;
+            } else {
+                all = false;
+                fallback.accept(vacate((pointers.getAtIndex(JAVA_LONG, next++) - blocks.address()) / BLOCK_BYTES));
+            }
+        }
+        return all;
+    }
+
+    private void reap() {
+        MemorySegment events = Arena.global().allocate(DEPTH * EVENT_BYTES, EVENT_BYTES);
+        @Nullable DiskRead[] ended = new DiskRead[DEPTH];
+        while (true) {
+            long count = Libc.ioGetEvents(context, DEPTH, events);
+            for (int i = 0; i < count; i++) {
+                ended[i] = vacate(events.get(JAVA_LONG, (long) i * EVENT_BYTES));
+            }
+            submit(List.of());
+            for (int i = 0; i < count; i++) {
+                DiskRead read = requireNonNull(ended[i]);
+                ended[i] = null;
+                long result = events.get(JAVA_LONG, (long) i * EVENT_BYTES + RESULT_AT);
+                if (result < 0) {
+                    fallback.accept(read);
+                } else {
+                    read.done().accept((int) result);
+                }
+            }
+        }
+    }
+
+    private synchronized DiskRead vacate(long slot) {
+        DiskRead read = requireNonNull(inFlight[(int) slot]);
+        inFlight[(int) slot] = null;
+        freeSlots[freeCount++] = (int) slot;
+        read.file().release();
+        return read;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.tarn.store.io;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * A file that is read past the page cache where the system allows that, and through it otherwise. It holds a
+ * descriptor from its first read until it is closed and its last read has ended. Thread-safe.
+ */
+public final class DirectFile implements AutoCloseable {
+    /** Positions, lengths and buffers that are multiples of this suit every disk. */
+    public static final int BLOCK_BYTES = 4096;
+
+    /** Most disks take this too, which saves a fifth of the bytes of a 15 KB read. */
+    private static final int SECTOR_BYTES = 512;
+
+    static final int NONE = -1;
+
+    private final Path path;
+    private int descriptor = NONE;
+    private int users;
+    private boolean closed;
+    private volatile int alignment = SECTOR_BYTES;
+    private volatile boolean unsupported;
+
+    public DirectFile(Path path) {
+        this.path = path;
+    }
+
+    /** What reads must be aligned to, as far as is known. One that isn't still succeeds, but slowly. */
+    public int alignment() {
+        return alignment;
+    }
+
+    /** Blocks. Returns how many bytes it read, which is fewer at the file's end. */
+    public int read(MemorySegment target, long position) throws IOException {
+        int open = acquire();
+        if (open != NONE) {
+            long read = Libc.pread(open, target, position);
+            release();
+            if (read >= 0) {
+                return (int) read;
+            }
+        }
+        int read = readCached(target, position);
+        if (open != NONE) {
+            // The file is sound, so it was the direct read that the system refused.
+            unsupported = ((position | target.byteSize() | target.address()) & (BLOCK_BYTES - 1)) == 0;
+            alignment = BLOCK_BYTES;
+        }
+        return read;
+    }
+
+    /** The same through the page cache. */
+    public int readCached(MemorySegment target, long position) throws IOException {
+        ByteBuffer buffer = target.asByteBuffer();
+        try (FileChannel channel = FileChannel.open(path)) {
+            int read = 0;
+            while (buffer.hasRemaining() && read >= 0) {
+                read = channel.read(buffer, position + buffer.position());
+            }
+        }
+        return buffer.position();
+    }
+
+    /** A descriptor that stays open until it is {@linkplain #release released}, or {@link #NONE}. */
+    synchronized int acquire() {
+        if (closed || unsupported) {
+            return NONE;
+        }
+        if (descriptor == NONE) {
+            descriptor = Math.max(NONE, Libc.openDirect(path));
+        }
+        users += descriptor == NONE ? 0 : 1;
+        return descriptor;
+    }
+
+    synchronized void release() {
+        users--;
+        closeIfUnused();
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeIfUnused();
+    }
+
+    private void closeIfUnused() {
+        if (closed && users == 0 && descriptor != NONE) {
+            Libc.close(descriptor);
+            descriptor = NONE;
+        }
+    }
+}

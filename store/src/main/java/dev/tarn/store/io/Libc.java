@@ -1,0 +1,175 @@
+package dev.tarn.store.io;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The system calls that Java doesn't offer. Each returns a negative number if it fails, or if the system lacks it. */
+@SuppressWarnings("restricted")
+public final class Libc {
+    public static final int MADV_RANDOM = 1;
+    public static final int MADV_WILLNEED = 3;
+    public static final int MADV_DONTNEED = 4;
+    public static final int MADV_POPULATE_READ = 22;
+    public static final int MADV_COLLAPSE = 25;
+    public static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final String ARCH = System.getProperty("os.arch");
+    private static final boolean ARM = ARCH.equals("aarch64");
+
+    /** The numbers below are those of Linux on these two architectures. */
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux") && (ARM || ARCH.equals("amd64"));
+
+    private static final int MADV_HUGEPAGE = 14;
+    private static final int OPENAT = ARM ? 56 : 257;
+    private static final int CLOSE = ARM ? 57 : 3;
+    private static final int PREAD = ARM ? 67 : 17;
+    private static final int FADVISE = ARM ? 223 : 221;
+    private static final int SYNC_FILE_RANGE = ARM ? 84 : 277;
+    private static final int IO_SETUP = ARM ? 0 : 206;
+    private static final int IO_SUBMIT = ARM ? 2 : 209;
+    private static final int IO_GETEVENTS = ARM ? 4 : 208;
+    private static final int AT_FDCWD = -100;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int O_DIRECT = ARM ? 0x10000 : 0x4000;
+    private static final int POSIX_FADV_DONTNEED = 4;
+
+    /** Without the waits, which would take a write error from the sync that must report it. */
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+    private static final MethodHandle SYSCALL = link(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    private static final MethodHandle MADVISE =
+            link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MALLOC = link("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle PAGE_SIZE = link("getpagesize", FunctionDescriptor.of(JAVA_INT));
+
+    public static final long PAGE_BYTES = pageBytes();
+
+    private Libc() {}
+
+    /** Advice is only a hint, so its result is ignored. The range must stay mapped during the call. */
+    public static void advise(long address, long length, int advice) {
+        long start = address & -PAGE_BYTES;
+        try {
+            int _ = (int) MADVISE.invokeExact(start, address + length - start, advice);
+        } catch (Throwable e) {
+            throw new IllegalStateException("madvise failed", e);
+        }
+    }
+
+    /** Zeroed memory, on huge pages if it is large enough and the kernel has some. Throws OutOfMemoryError. */
+    public static MemorySegment allocateZeroed(long bytes, Arena arena) {
+        return allocate(bytes, arena).fill((byte) 0);
+    }
+
+    /** The same with any contents, and aligned to a page. Its pages are not touched. */
+    public static MemorySegment allocate(long bytes, Arena arena) {
+        long alignment = bytes >= 2 * HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : PAGE_BYTES;
+        long start = malloc(bytes + alignment);
+        if (start == 0) {
+            throw new OutOfMemoryError("Can't allocate " + bytes + " bytes");
+        }
+        long aligned = (start + alignment - 1) & -alignment;
+        if (LINUX && alignment == HUGE_PAGE_BYTES) {
+            advise(aligned, bytes & -alignment, MADV_HUGEPAGE);
+        }
+        return MemorySegment.ofAddress(aligned).reinterpret(bytes, arena, _ -> free(start));
+    }
+
+    /** Starts to write a range of a file to the disk. That doesn't make it durable. */
+    public static void startWriting(Path file, long from, long to) {
+        withRange(file, SYNC_FILE_RANGE, from, to, SYNC_FILE_RANGE_WRITE);
+    }
+
+    /** Frees a range's pages in the page cache, but for those that are mapped or not yet on the disk. */
+    public static void dropPages(Path file, long from, long to) {
+        withRange(file, FADVISE, from, to, POSIX_FADV_DONTNEED);
+    }
+
+    private static void withRange(Path file, int call, long from, long to, int flags) {
+        int descriptor = to > from ? open(file, 0) : -1;
+        if (descriptor >= 0) {
+            syscall(call, descriptor, from, to - from, flags, 0);
+            close(descriptor);
+        }
+    }
+
+    static int openDirect(Path file) {
+        return open(file, O_DIRECT);
+    }
+
+    private static int open(Path file, int flags) {
+        try (Arena arena = Arena.ofConfined()) {
+            long name = arena.allocateFrom(file.toString()).address();
+            return (int) syscall(OPENAT, AT_FDCWD, name, flags | O_CLOEXEC, 0, 0);
+        }
+    }
+
+    static void close(int descriptor) {
+        syscall(CLOSE, descriptor, 0, 0, 0, 0);
+    }
+
+    static long pread(int descriptor, MemorySegment target, long position) {
+        return syscall(PREAD, descriptor, target.address(), target.byteSize(), position, 0);
+    }
+
+    static long ioSetup(int events, MemorySegment context) {
+        return syscall(IO_SETUP, events, context.address(), 0, 0, 0);
+    }
+
+    static long ioSubmit(long context, int count, long pointers) {
+        return syscall(IO_SUBMIT, context, count, pointers, 0, 0);
+    }
+
+    /** Waits for at least one. */
+    static long ioGetEvents(long context, int most, MemorySegment events) {
+        return syscall(IO_GETEVENTS, context, 1, most, events.address(), 0);
+    }
+
+    private static long syscall(long number, long a, long b, long c, long d, long e) {
+        try {
+            return LINUX ? (long) SYSCALL.invokeExact(number, a, b, c, d, e) : -1;
+        } catch (Throwable thrown) {
+            throw new IllegalStateException("System call " + number + " failed", thrown);
+        }
+    }
+
+    private static long malloc(long bytes) {
+        try {
+            return (long) MALLOC.invokeExact(bytes);
+        } catch (Throwable e) {
+            throw new IllegalStateException("malloc failed", e);
+        }
+    }
+
+    private static void free(long address) {
+        try {
+            FREE.invokeExact(address);
+        } catch (Throwable e) {
+            throw new IllegalStateException("free failed", e);
+        }
+    }
+
+    private static long pageBytes() {
+        try {
+            return (int) PAGE_SIZE.invokeExact();
+        } catch (Throwable e) {
+            throw new IllegalStateException("getpagesize failed", e);
+        }
+    }
+
+    private static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+    }
+}
