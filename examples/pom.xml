@@ -27,6 +27,12 @@
       <artifactId>tarn-client</artifactId>
       <version>${tarn.version}</version>
     </dependency>
+    <!-- This one is for EmbeddedMembers alone, and needs Java 25. -->
+    <dependency>
+      <groupId>dev.tarn</groupId>
+      <artifactId>tarn-embedded</artifactId>
+      <version>${tarn.version}</version>
+    </dependency>
     <!-- These two are for SparkPush alone. -->
     <dependency>
       <groupId>dev.tarn</groupId>

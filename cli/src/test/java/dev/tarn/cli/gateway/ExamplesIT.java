@@ -6,6 +6,7 @@ import static dev.tarn.cli.gateway.GatewayFixture.assumeInstalled;
 import static dev.tarn.cli.gateway.GatewayFixture.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.local.Installation;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -29,17 +30,28 @@ class ExamplesIT {
     @Test
     void java() {
         tarn.createMembers("example-java");
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        String source = EXAMPLES.resolve("Members.java").toString();
-        assertThat(run(
-                        java,
-                        "-cp",
-                        Installation.home() + "/lib/*",
-                        source,
-                        tarn.cluster.file().toString(),
-                        "west",
-                        "example-java"))
+        assertThat(runJava("Members.java", "example-java"))
                 .contains("[{\"connections\": 5}, null]", "[Ranked[index=1, score=1.0]]");
+    }
+
+    @Test
+    void embedded(@TempDir Path dir) {
+        tarn.createMembers("example-embedded");
+        assertThat(runJava("EmbeddedMembers.java", "example-embedded", dir.toString()))
+                .contains("[{\"connections\": 7}, null]", "The listener has {19=7}");
+    }
+
+    private String runJava(String source, String... arguments) {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        String[] start = {
+            java,
+            "-cp",
+            Installation.home() + "/lib/*",
+            EXAMPLES.resolve(source).toString(),
+            tarn.cluster.file().toString(),
+            "west"
+        };
+        return run(ObjectArrays.concat(start, arguments, String.class));
     }
 
     @Test
