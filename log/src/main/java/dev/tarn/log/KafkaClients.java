@@ -86,7 +86,9 @@ public final class KafkaClients {
         int cores = Runtime.getRuntime().availableProcessors();
         // A cursor that opens or resumes waits for the fetch in flight, which doesn't include it. The stream's records
         // gather for this long too, so a process with cores to spare fetches them more often.
-        int waitMs = lane == Lane.LIVE ? Ints.constrainToRange(200 / cores, 25, 100) : 100;
+        int waitMs = lane == Lane.LIVE
+                ? Ints.constrainToRange(200 / cores, 25, 100)
+                : lane == Lane.BULK ? Math.max(400 / cores, 100) : 100;
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, waitMs);
         settings.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, lane.minFetchBytes);
         // With few cores, reads would wait behind a large fetch. One partition alone must be able to reach the minimum.

@@ -10,7 +10,7 @@ enum Lane {
      */
     LIVE(2_000, Log.STREAM_PATIENCE_MS, 4 << 20, 1 << 20, 1_000),
     /** Waits for large requests on a busy link, and outlasts a restart of the whole log. Its readers wait for a budget. */
-    BULK(15_000, 180_000, 4 << 20, 1 << 20, 5_000);
+    BULK(15_000, 180_000, 4 << 20, 2 << 20, 5_000);
 
     final int requestTimeoutMs;
     final int deliveryTimeoutMs;

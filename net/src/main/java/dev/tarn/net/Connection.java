@@ -210,6 +210,13 @@ final class Connection {
         }
 
         @Override
+        byte[] arrayFor(int id, int length) {
+            Request<?> request = awaited.get(id);
+            byte[] room = request == null ? null : request.room;
+            return room != null && room.length >= length ? room : new byte[length];
+        }
+
+        @Override
         void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
             if (id == 0) {
                 drop(

@@ -86,7 +86,8 @@ final class Frames {
             if (!(body instanceof Assembled)) {
                 return parser.parseFrom(body.nioBuffer());
             }
-            CodedInputStream in = UnsafeByteOperations.unsafeWrap(body.array()).newCodedInput();
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex())
+                    .newCodedInput();
             in.enableAliasing(true);
             return parser.parseFrom(in);
         } catch (InvalidProtocolBufferException e) {
@@ -107,10 +108,13 @@ final class Frames {
     /** A call's body in an array of its own, which the parsed message may keep. */
     private static final class Assembled extends UnpooledHeapByteBuf {
         final int id;
+        final int length;
 
-        Assembled(int id, int length) {
-            super(UnpooledByteBufAllocator.DEFAULT, length, length);
+        Assembled(int id, int length, byte[] array) {
+            super(UnpooledByteBufAllocator.DEFAULT, array, array.length);
+            clear();
             this.id = id;
+            this.length = length;
         }
     }
 
@@ -130,6 +134,11 @@ final class Frames {
             return false;
         }
 
+        /** Where a large call's body is put together. */
+        byte[] arrayFor(int id, int length) {
+            return new byte[length];
+        }
+
         @Override
         protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
             while (assemble(context, in) && in.readableBytes() >= HEADER_BYTES) {
@@ -137,7 +146,8 @@ final class Frames {
                 int length = in.getInt(start);
                 Limits.check("A frame's size in bytes", Integer.toUnsignedLong(length), maxBodyBytes());
                 if (length >= LARGE_BODY_BYTES && in.getByte(start + 4) == CALL && trustsLengths()) {
-                    assembling = new Assembled(in.getInt(start + 5), length);
+                    int id = in.getInt(start + 5);
+                    assembling = new Assembled(id, length, arrayFor(id, length));
                     in.skipBytes(HEADER_BYTES);
                     continue;
                 }
@@ -153,8 +163,8 @@ final class Frames {
         private boolean assemble(ChannelHandlerContext context, ByteBuf in) {
             Assembled body = assembling;
             if (body != null) {
-                body.writeBytes(in, Math.min(in.readableBytes(), body.writableBytes()));
-                if (body.isWritable()) {
+                body.writeBytes(in, Math.min(in.readableBytes(), body.length - body.writerIndex()));
+                if (body.writerIndex() < body.length) {
                     return false;
                 }
                 assembling = null;

@@ -74,6 +74,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Reply> call(String address, Call call, long timeoutMs, byte[] room) {
+        Request<Reply> request = Request.of(call, timeoutMs);
+        request.room = room;
+        return connection(forCalls, address).send(request);
+    }
+
+    @Override
     public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
         return connection(forGets, address).send(Request.of(request, timeoutMs));
     }

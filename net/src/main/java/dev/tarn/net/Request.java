@@ -8,10 +8,13 @@ import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A request on its way, and the future of its reply. */
 abstract class Request<R> extends CompletableFuture<R> {
     final long deadlineMs;
+    /** For a large reply, if it fits. */
+    byte @Nullable [] room;
 
     Request(long timeoutMs) {
         deadlineMs = ThreadLoop.clockMs() + timeoutMs;

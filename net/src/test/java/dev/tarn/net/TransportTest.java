@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -123,6 +124,24 @@ class TransportTest {
                 sizes.stream().map(size -> fetch(transport, size, 30_000)).toList();
         assertThat(replies.stream().map(CompletableFuture::join).toList())
                 .isEqualTo(sizes.stream().map(TransportTest::noise).toList());
+    }
+
+    @Test
+    void aLargeReplyIsReceivedIntoTheCallersArrayIfItFits() {
+        byte[] room = new byte[1 << 20];
+        for (int size : new int[] {900_000, 100_000, 2 << 20}) {
+            Call call = Call.newBuilder()
+                    .setFetchStream(FetchStream.newBuilder().setFrom(size))
+                    .build();
+            ByteString chunk = transport
+                    .call("127.0.0.1:" + port, call, 30_000, room)
+                    .join()
+                    .getStreamFeed()
+                    .getChunk();
+            assertThat(chunk.equals(noise(size))).isTrue();
+            Arrays.fill(room, (byte) 0);
+            assertThat(chunk.equals(noise(size))).isEqualTo(size > room.length);
+        }
     }
 
     @Test

@@ -47,6 +47,15 @@ class BudgetTest {
     }
 
     @Test
+    void pushesAloneKeepAHigherRate() {
+        load = Load.SUFFERING;
+        Budget budget = new Budget(loop, false, Resources.Sizes.forCores(1).bulkChunk());
+        copy(budget, Use.PUSH);
+        loop.repeat(500, () -> budget.adjust(load));
+        assertThat(bytesPerSecond()).isBetween(30L * STEP_BYTES, 34L * STEP_BYTES);
+    }
+
+    @Test
     void aLowRateSpacesItsStepsOut() {
         load = Load.SUFFERING;
         start(new Budget(loop, false, STEP_BYTES));

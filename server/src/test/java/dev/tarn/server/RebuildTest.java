@@ -83,8 +83,33 @@ class RebuildTest {
 
         rig.pushVersion(103, List.of(), "a", "b", "c", "w");
         assertThat(b.text(3, PUSHED)).isNull();
-        assertThat(b.files(Long.toHexString(101) + "/")).isEmpty();
+        assertThat(b.files("base-%016x/".formatted(101))).isEmpty();
         assertThat(b.files(Long.toHexString(102) + "/")).isNotEmpty();
+        rig.loop.runFor(3_000);
+        assertThat(b.files(Long.toHexString(101) + "/"))
+                .allSatisfy(file -> assertThat(file).hasBinaryContent(new byte[(int) Files.size(file)]));
+    }
+
+    @Test
+    void aRetiredBaseIsOverwrittenByTheNextPushOrElseDeleted() throws IOException {
+        rig.pushVersion(102, rows("night 2"), "a", "b", "c", "w");
+        rig.pushVersion(103, rows("night 3"), "a", "b", "c", "w");
+        rig.loop.runFor(120_000);
+        Object spare =
+                Files.getAttribute(b.files("spare-%016x/blocks".formatted(101)).getFirst(), "fileKey");
+
+        rig.pushVersion(104, rows("4"), "a", "b", "c", "w");
+        assertThat(Files.getAttribute(b.files(Long.toHexString(104) + "/blocks").getFirst(), "fileKey"))
+                .isEqualTo(spare);
+        assertThat(b.text(4, STREAMED)).isEqualTo("4");
+        assertThat(b.text(3, STREAMED)).isEqualTo("night 3");
+
+        rig.loop.runFor(1_000);
+        assertThat(b.files("spare-")).isNotEmpty();
+        b.stop();
+        b.start();
+        rig.loop.runFor(10_000);
+        assertThat(b.files("spare-")).isEmpty();
     }
 
     @Test

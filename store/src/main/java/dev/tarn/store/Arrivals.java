@@ -35,9 +35,6 @@ final class Arrivals {
 
     /** Takes a block that lies at a position in the file, and whose bytes are in the range. */
     void add(OffsetBlock arrived, ArrayRange range, long position) {
-        if (range.length() >= SMALLEST_RECENT_BYTES) {
-            recent.set((int) (arrived.getOffset() % RECENT_BLOCKS), new WeakReference<>(arrived));
-        }
         if (noting) {
             try {
                 Block block = Block.parse(range.array(), range.start(), range.end());
@@ -46,6 +43,12 @@ final class Arrivals {
                 // Only the manifest tells whether this block matters. If so, the seal will read it and complain.
                 noting = false;
             }
+        }
+    }
+
+    void remember(OffsetBlock block) {
+        if (block.getBlock().size() >= SMALLEST_RECENT_BYTES) {
+            recent.set((int) (block.getOffset() % RECENT_BLOCKS), new WeakReference<>(block));
         }
     }
 

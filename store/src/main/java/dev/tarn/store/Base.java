@@ -33,8 +33,8 @@ public final class Base implements AutoCloseable {
     /** Past this, appending waits for the disk. */
     private static final long MAX_UNSYNCED_BYTES = 8 * SYNC_EVERY_BYTES;
 
-    private static final String BLOCKS = "blocks";
-    private static final String INDEX = "index";
+    static final String BLOCKS = "blocks";
+    static final String INDEX = "index";
     private static final String INDEX_DRAFT = "index.tmp";
 
     private final Path directory;
@@ -60,6 +60,16 @@ public final class Base implements AutoCloseable {
         return DamagedBaseException.naming(directory, () -> openFiles(directory));
     }
 
+    /** The same, but a base that is still empty takes the files of a spare, which must have been wiped. */
+    public static Base openOver(Path directory, SpareBase spare) {
+        Base base = open(directory);
+        if (base.position() == 0 && !base.sealed()) {
+            spare.move(BLOCKS, directory.resolve(BLOCKS));
+            spare.move(INDEX, directory.resolve(INDEX_DRAFT));
+        }
+        return base;
+    }
+
     private static Base openFiles(Path directory) {
         if (Disk.openDirectory(directory).contains(directory.resolve(INDEX))) {
             SealedBase sealed = SealedBase.open(directory.resolve(BLOCKS), directory.resolve(INDEX));
@@ -82,6 +92,7 @@ public final class Base implements AutoCloseable {
 
     /**
      * Appends the blocks in {@code [from, feed.to)}, all or none. Their contents are checked when the base is sealed.
+     * It keeps none of the feed's bytes.
      *
      * @return false if the range doesn't continue the position, or the base is sealed
      */
@@ -105,6 +116,16 @@ public final class Base implements AutoCloseable {
         blocks.append(framed.headers, framed.parts);
         framed.addTo(arrivals, position);
         return true;
+    }
+
+    /** Lets {@link #read} give out blocks that were just appended as they are, for as long as the collector spares them. */
+    public void remember(BaseFeed appended) {
+        appended.getBlocksList().forEach(arrivals::remember);
+    }
+
+    /** About how much {@link #read} has to give from an offset on. */
+    public long bytesFrom(long offset) {
+        return offset >= position() ? 0 : blocks.size() - blocks.directory().floor(offset);
     }
 
     /** Whether enough has been appended to make a {@link #sync} worth while. */
@@ -175,6 +196,7 @@ public final class Base implements AutoCloseable {
         blocks.append(List.of(), List.of()); // An empty partition has no file yet.
         blocks.appender().writeUpTo(blocks.size());
         blocks.appender().stopGathering();
+        SpareBase.cut(blocks.path(), blocks.size());
         Path draft = directory.resolve(INDEX_DRAFT);
         try {
             ImmutableSet<Long> attempts = ImmutableSet.copyOf(manifest.getAttemptsList());

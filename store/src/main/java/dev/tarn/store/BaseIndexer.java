@@ -2,7 +2,6 @@ package dev.tarn.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
@@ -61,8 +60,10 @@ final class BaseIndexer {
         long bytes = BaseSlots.bytesFor(keysAtMost(expected.keys(), file));
         boolean inMemory = TABLES.take(bytes);
         try (Arena arena = Arena.ofConfined();
-                FileChannel index = FileChannel.open(indexPath, READ, WRITE, CREATE, TRUNCATE_EXISTING)) {
+                FileChannel index = FileChannel.open(indexPath, READ, WRITE, CREATE)) {
             long start = SealedBase.writeHeader(index, blocks, bytes);
+            // The file may be a retired base's.
+            index.truncate(start + bytes);
             MemorySegment table =
                     inMemory ? arena.allocate(bytes, BaseSlots.SLOT_BYTES) : mapZeros(index, start, bytes, arena);
             new BaseIndexer(file.path(), expected, table).fill(blocks, known);

@@ -26,6 +26,7 @@ import dev.tarn.proto.BaseFeed;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,53 @@ class BaseTest {
             scrub(base);
             assertThat(read(stream, base, 0, 60_000)).isEqualTo(baseAnswers(50_000, 60_000));
         }
+    }
+
+    @Test
+    void aBaseOverARetiredOnesFilesEndsUpAsOneInNewFiles() throws IOException {
+        for (int keys : new int[] {0, 100, 90_000}) {
+            SpareBase retired = spare("retired" + keys, 50_000);
+            Object file = Files.getAttribute(retired.directory().resolve("blocks"), "fileKey");
+            Path fresh = dir.resolve("fresh" + keys);
+            sealedBase(fresh, keys).close();
+
+            Path reused = dir.resolve("reused" + keys);
+            try (Base base = Base.openOver(reused, retired)) {
+                byte[][] blocks = {block(ATTEMPT, 0, keys / 2), block(ATTEMPT, keys / 2, keys)};
+                append(base, blocks);
+                base.seal(manifest(2, blocks), 0);
+                scrub(base);
+                assertThat(read(stream, base, 0, 95_000)).isEqualTo(baseAnswers(keys, 95_000));
+            }
+            assertThat(Files.getAttribute(reused.resolve("blocks"), "fileKey")).isEqualTo(file);
+            assertThat(reused.toFile().list()).containsExactlyInAnyOrder("blocks", "index");
+            assertThat(reused.resolve("blocks")).hasSameBinaryContentAs(fresh.resolve("blocks"));
+            assertThat(reused.resolve("index")).hasSameBinaryContentAs(fresh.resolve("index"));
+        }
+    }
+
+    @Test
+    void aRetiredBasesBlocksNeverPassForTheNewOnesAfterACrash() throws IOException {
+        SpareBase retired = spare("retired", 400_000);
+        byte[] left = Files.readAllBytes(retired.directory().resolve("blocks"));
+        assertThat(left.length).isGreaterThan(8 << 20);
+        assertThat(Arrays.mismatch(left, new byte[left.length])).isEqualTo(-1);
+
+        // Of the same size, so the old second block would follow it exactly.
+        append(Base.openOver(dir.resolve("base"), retired), block(ATTEMPT + 1, 0, 200_000));
+        try (Base reopened = Base.open(dir.resolve("base"))) {
+            assertThat(reopened.position()).isEqualTo(1);
+        }
+    }
+
+    private SpareBase spare(String name, int keys) {
+        sealedBase(dir.resolve(name), keys).close();
+        SpareBase spare = new SpareBase(dir.resolve(name));
+        long cursor = 0;
+        while (cursor != SpareBase.WIPED) {
+            cursor = spare.wipe(cursor);
+        }
+        return spare;
     }
 
     @Test

@@ -13,6 +13,14 @@ import java.util.concurrent.CompletableFuture;
 public interface Transport {
     CompletableFuture<Reply> call(String address, Call call, long timeoutMs);
 
+    /**
+     * The same, but a large reply may be received into the array, and then shares it. After a failure it may still be
+     * written to.
+     */
+    default CompletableFuture<Reply> call(String address, Call call, long timeoutMs, byte[] room) {
+        return call(address, call, timeoutMs);
+    }
+
     CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
 
     /** Opens the connection that gets will use, so that the first one isn't slow. */

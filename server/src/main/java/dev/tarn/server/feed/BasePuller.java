@@ -142,7 +142,10 @@ final class BasePuller {
                 records -> {
                     BaseFeed feed = asFeed(records);
                     host.count(Count.BASE_REREAD, beganAsRebuild ? feed.getSerializedSize() : 0);
-                    budgeted(Count.BASE_FROM_LOG, () -> append(by, from, feed), done -> readLog(open, feed.getTo()));
+                    budgeted(
+                            Count.BASE_FROM_LOG,
+                            () -> append(by, from, feed, () -> base.remember(feed)),
+                            done -> readLog(open, feed.getTo()));
                 },
                 failure -> {
                     replica.warn("can't read a batch log", failure.getMessage());
@@ -178,27 +181,38 @@ final class BasePuller {
         }
         Activity by = reading;
         budgeted(
-                Count.BASE_FROM_PEER,
-                () -> fetchBlocks(by, peer),
-                feed -> copy(peer, feed.getBlocksCount() == 0 ? 0 : available));
+                Count.BASE_FROM_PEER, () -> fetchBlocks(by, peer), feed -> copy(peer, fetchesOn(feed) ? available : 0));
+    }
+
+    /** While the push writes more, the next chunk is left to fill. */
+    private boolean fetchesOn(BaseFeed last) {
+        return last.getBlocksCount() > 0
+                && (source instanceof Source.Donor || hosted.push().hasManifest());
     }
 
     private CompletableFuture<BaseFeed> fetchBlocks(Activity by, String peer) {
         FetchBase.Builder fetch = fetch().setRebuild(use() == Budget.Use.REBUILD);
+        ReplyArrays arrays = replica.owner().replyArrays();
+        byte[] room = arrays.take();
         return host.resources()
                 .bulk()
                 .transport()
-                .call(peer, call(fetch), Timing.BULK_TIMEOUT_MS)
+                .call(peer, call(fetch), Timing.BULK_TIMEOUT_MS, room)
                 .thenComposeAsync(
-                        reply -> append(by, fetch.getFrom(), reply.getBaseFeed()),
+                        reply -> append(by, fetch.getFrom(), reply.getBaseFeed(), () -> arrays.giveBack(room)),
                         host.resources().loop());
     }
 
-    private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed) {
+    /** @param then runs in the job, once the base has the blocks */
+    private CompletableFuture<BaseFeed> append(Activity by, long from, BaseFeed feed, Runnable then) {
         return replica.jobs()
                 .change(by, host.resources().bulk().work(), () -> {
                     host.room().takeForBase(feed.getSerializedSize());
-                    return base.append(from, feed);
+                    boolean appended = base.append(from, feed);
+                    if (appended) {
+                        then.run();
+                    }
+                    return appended;
                 })
                 .thenApply(appended -> {
                     if (!appended) {

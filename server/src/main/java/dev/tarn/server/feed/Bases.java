@@ -1,6 +1,7 @@
 package dev.tarn.server.feed;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
@@ -11,15 +12,18 @@ import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A replica's bases: one for each push that its dataset needs. */
 final class Bases {
     private final HostedReplica replica;
     private final Map<Long, HostedBase> byPush = new LinkedHashMap<>();
+    private final Set<Long> retiring = new HashSet<>();
 
     Bases(HostedReplica replica) {
         this.replica = replica;
@@ -34,7 +38,16 @@ final class Bases {
         }
         byPush.keySet().removeAll(unneeded.keySet());
         replica.basesChanged();
-        unneeded.values().forEach(base -> base.close().thenRun(replica.owner()::sweepSoon));
+        retiring.addAll(unneeded.keySet());
+        unneeded.forEach((pushId, base) -> base.retire().whenComplete((_, _) -> {
+            retiring.remove(pushId);
+            replica.owner().sweepSoon();
+        }));
+    }
+
+    /** The pushes whose bases' files may be open. */
+    Set<Long> open() {
+        return Sets.union(byPush.keySet(), retiring);
     }
 
     /** The current version's deltas come first, then those of running pushes, then those of earlier versions. */

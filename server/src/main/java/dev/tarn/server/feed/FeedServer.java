@@ -27,8 +27,6 @@ import java.util.function.Supplier;
 
 /** Answers other nodes from this server's replicas. Call it on the loop alone. */
 public final class FeedServer {
-    private static final int GATHERED_BLOCKS = 3;
-
     private final Resources resources;
     private final Replicas replicas;
     private final Budget outbound;
@@ -132,10 +130,13 @@ public final class FeedServer {
         long from = checkOffset(fetch.getFrom());
         HostedBase hosted = replica.base(fetch.getPushId()).orElseThrow(() -> lacks("that base"));
         Base base = hosted.store().orElseThrow(() -> lacks("that base"));
+        int chunkBytes = fetch.getRebuild()
+                ? resources.sizes().bulkChunk()
+                : resources.sizes().pushChunk();
         if (fetch.getProbe()) {
-            // A call costs both ends as much as a block does, so blocks gather while the push writes more.
+            // Blocks gather while the push writes more. Whole ones come a little short of a chunk.
             BooleanSupplier worthFetching =
-                    () -> base.position() - from >= (hosted.push().hasManifest() ? 1 : GATHERED_BLOCKS);
+                    () -> base.bytesFrom(from) > (hosted.push().hasManifest() ? 0 : chunkBytes * 7L / 8);
             return replica.waiters()
                     .until(worthFetching, Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
                     .thenApply(news ->
@@ -146,10 +147,7 @@ public final class FeedServer {
                 fetch.getDatasetId(),
                 fetch.getEmbedded(),
                 () -> replica.jobs()
-                        .use(
-                                hosted.activity(),
-                                resources.bulk().work(),
-                                () -> reply(base.read(from, resources.sizes().bulkChunk()))));
+                        .use(hosted.activity(), resources.bulk().work(), () -> reply(base.read(from, chunkBytes))));
     }
 
     public CompletableFuture<Reply> answer(FetchCoding fetch) {

@@ -10,6 +10,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.BadPushException;
 import dev.tarn.store.Base;
+import dev.tarn.store.SpareBase;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,12 +63,16 @@ final class HostedBase {
 
     private void open(boolean anew) {
         long pushId = push.getId();
+        Optional<SpareBase> spare = States.running(push) && !push.hasOver()
+                ? replica.owner().spares().take(replica.id())
+                : Optional.empty();
         activity.when(
                 replica.jobs().change(activity, host.resources().bulk().work(), () -> {
                     if (anew) {
                         host.disk().discard(dir);
                     }
-                    Base opened = Base.open(host.disk().claimBase(replica.id(), pushId));
+                    Path claimed = host.disk().claimBase(replica.id(), pushId);
+                    Base opened = spare.isPresent() ? Base.openOver(claimed, spare.get()) : Base.open(claimed);
                     store = opened;
                     return opened;
                 }),
@@ -218,10 +223,24 @@ final class HostedBase {
 
     /** Completes once its jobs have ended and its files are closed. They stay on disk. */
     CompletableFuture<Boolean> close() {
+        return close(() -> {});
+    }
+
+    /** The same for a base that is needed no more. Its files may become the replica's spare. */
+    CompletableFuture<Boolean> retire() {
+        boolean spare = stage == Stage.WHOLE
+                && !push.hasOver()
+                && replica.owner().spares().offer(replica.id(), push.getId(), diskBytes());
+        long pushId = push.getId();
+        return spare ? close(() -> host.disk().keepAsSpare(replica.id(), pushId)) : close();
+    }
+
+    private CompletableFuture<Boolean> close(Runnable then) {
         leave();
         return activity.stopThen(slowWork, () -> {
             store().ifPresent(Base::close);
             store = null;
+            then.run();
         });
     }
 

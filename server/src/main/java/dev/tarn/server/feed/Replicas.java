@@ -37,6 +37,8 @@ public final class Replicas {
     private final Host host;
     private final Activity activity;
     private final Sweeper sweeper;
+    private final SpareBases spares;
+    private final ReplyArrays replyArrays;
     private final long startedMs;
     private final NavigableMap<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final NavigableMap<ReplicaId, Dataset> assigned = new TreeMap<>();
@@ -52,7 +54,15 @@ public final class Replicas {
     public Replicas(Host host) {
         this.host = host;
         activity = new Activity(host.resources().loop());
-        sweeper = new Sweeper(host, activity, id -> hosted.containsKey(id) || closing.contains(id), this::openAssigned);
+        spares = new SpareBases(host, activity, this::sweepSoon);
+        replyArrays = new ReplyArrays(host.resources().sizes().pushChunk());
+        sweeper = new Sweeper(
+                host,
+                activity,
+                spares,
+                id -> hosted.containsKey(id) || closing.contains(id),
+                this::openBases,
+                this::openAssigned);
         startedMs = host.nowMs();
         new Upkeep(host.resources(), hosted, activity).start();
     }
@@ -168,6 +178,18 @@ public final class Replicas {
     }
 
     /** Some files are no longer in use. */
+    private Set<Long> openBases(ReplicaId id) {
+        return get(id).map(replica -> replica.bases().open()).orElse(Set.of());
+    }
+
+    SpareBases spares() {
+        return spares;
+    }
+
+    ReplyArrays replyArrays() {
+        return replyArrays;
+    }
+
     void sweepSoon() {
         sweeper.sweepSoon();
     }

@@ -43,6 +43,7 @@ public final class ServerDisk implements AutoCloseable {
     private static final Pattern OWNER_FORMAT = Pattern.compile("format ([0-9]{1,9})");
     private static final Pattern REPLICA_DIR = Pattern.compile("([0-9a-f]{16})-([0-9]{1,9})");
     private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
+    private static final Pattern SPARE_DIR = Pattern.compile("spare-([0-9a-f]{16})");
     private static final String ORIGIN = "origin.";
     private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
 
@@ -50,8 +51,8 @@ public final class ServerDisk implements AutoCloseable {
     private final FileChannel lock;
     private volatile long limitBytes;
 
-    /** A replica's directory: the pushes whose bases it has, and whether a halt is noted in it. */
-    record Stored(ReplicaId id, List<Long> pushes, boolean halted) {}
+    /** A replica's directory: the pushes whose bases and spares it has, and whether a halt is noted in it. */
+    record Stored(ReplicaId id, List<Long> pushes, List<Long> spares, boolean halted) {}
 
     record Space(long totalBytes, long freeBytes) {}
 
@@ -175,6 +176,20 @@ public final class ServerDisk implements AutoCloseable {
         return replicaDir(id).resolve("base-" + HexFormat.of().toHexDigits(pushId));
     }
 
+    /** Holds a retired base's files, until the replica's next push overwrites them. */
+    Path spareDir(ReplicaId id, long pushId) {
+        return replicaDir(id).resolve("spare-" + HexFormat.of().toHexDigits(pushId));
+    }
+
+    /** The base must be closed. */
+    void keepAsSpare(ReplicaId id, long pushId) {
+        try {
+            Files.move(baseDir(id, pushId), spareDir(id, pushId), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw failure("move", baseDir(id, pushId), e);
+        }
+    }
+
     /** Makes a stream store's directory ready to be opened. Throws CONFLICT if it holds another store. */
     Path claimStream(ReplicaId id) {
         return claimStore(streamDir(id), nameOf(id));
@@ -278,8 +293,11 @@ public final class ServerDisk implements AutoCloseable {
                 if (name.matches() && Files.isDirectory(replica)) {
                     ReplicaId id = new ReplicaId(
                             HexFormat.fromHexDigitsToLong(name.group(1)), Integer.parseInt(name.group(2)));
-                    found.add(
-                            new Stored(id, pushesIn(replica), !haltsIn(replica).isEmpty()));
+                    found.add(new Stored(
+                            id,
+                            pushesIn(replica, BASE_DIR),
+                            pushesIn(replica, SPARE_DIR),
+                            !haltsIn(replica).isEmpty()));
                 }
             }
         } catch (IOException e) {
@@ -288,9 +306,9 @@ public final class ServerDisk implements AutoCloseable {
         return found;
     }
 
-    private static List<Long> pushesIn(Path replica) throws IOException {
+    private static List<Long> pushesIn(Path replica, Pattern kind) throws IOException {
         return children(replica).stream()
-                .map(store -> BASE_DIR.matcher(store.getFileName().toString()))
+                .map(store -> kind.matcher(store.getFileName().toString()))
                 .filter(Matcher::matches)
                 .map(name -> HexFormat.fromHexDigitsToLong(name.group(1)))
                 .toList();

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,9 @@ final class Sweeper {
 
     private final Host host;
     private final Activity activity;
+    private final SpareBases spares;
     private final Predicate<ReplicaId> inUse;
+    private final Function<ReplicaId, Set<Long>> openBases;
     private final Runnable onSwept;
     private final Set<ReplicaId> deleting = new HashSet<>();
 
@@ -39,10 +42,18 @@ final class Sweeper {
     private boolean due;
 
     /** {@code onSwept} runs once the directories that were being deleted may be used again. */
-    Sweeper(Host host, Activity activity, Predicate<ReplicaId> inUse, Runnable onSwept) {
+    Sweeper(
+            Host host,
+            Activity activity,
+            SpareBases spares,
+            Predicate<ReplicaId> inUse,
+            Function<ReplicaId, Set<Long>> openBases,
+            Runnable onSwept) {
         this.host = host;
         this.activity = activity;
+        this.spares = spares;
         this.inUse = inUse;
+        this.openBases = openBases;
         this.onSwept = onSwept;
     }
 
@@ -90,10 +101,14 @@ final class Sweeper {
             Dataset dataset = datasets.get(id.datasetId());
             if (dataset != null && host.holder().holds(dataset, id.partition())) {
                 doomed.addAll(unneededBases(stored, dataset));
+                stored.spares().stream()
+                        .filter(push -> !spares.keeps(id, push))
+                        .forEach(push -> doomed.add(host.disk().spareDir(id, push)));
             } else if (!(dataset == null ? retired.contains(id.datasetId()) : movedAway(stored, dataset))) {
                 kept.add(id);
             } else if (!inUse.test(id)) {
                 deleting.add(id);
+                spares.forget(id);
                 doomed.add(host.disk().replicaDir(id));
             }
         }
@@ -110,6 +125,7 @@ final class Sweeper {
 
     private List<Path> unneededBases(Stored stored, Dataset dataset) {
         Set<Long> unneeded = new HashSet<>(stored.pushes());
+        unneeded.removeAll(openBases.apply(stored.id()));
         States.neededPushes(dataset).forEach(push -> unneeded.remove(push.getId()));
         return unneeded.stream()
                 .sorted()

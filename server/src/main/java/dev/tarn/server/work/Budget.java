@@ -3,6 +3,8 @@ package dev.tarn.server.work;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -15,6 +17,9 @@ public final class Budget {
     private static final long FEWEST_STEPS_PER_SECOND = 16;
     private static final long LOWEST_FLOOR = 4L << 20;
     private static final long HIGHEST_FLOOR = 16L << 20;
+    /** While pushes run alone. It takes about a twentieth of a core, and less would leave them late on busy servers. */
+    private static final long PUSH_FLOOR = 32L << 20;
+
     private static final long FASTEST_BYTES_PER_SECOND = 8L << 30;
     private static final int CONCURRENT_STEPS = 8;
     private static final int REBUILD_STEPS_PER_PUSH_STEP = 3;
@@ -46,6 +51,7 @@ public final class Budget {
     private double paidUntilMs = Double.NEGATIVE_INFINITY;
     private boolean wakeScheduled;
     private long bytesSinceAdjusted;
+    private final Set<Use> usesSinceAdjusted = EnumSet.noneOf(Use.class);
     private long adjustedMs;
 
     public Budget(Loop loop, boolean unlimited, int stepBytes) {
@@ -71,6 +77,7 @@ public final class Budget {
         });
         CompletableFuture<T> result = turn.thenCompose(admitted -> {
             timer.cancel();
+            usesSinceAdjusted.add(use);
             return turn.thenCompose(_ -> step.get())
                     .whenCompleteAsync((value, failure) -> ended(failure == null ? bytes.applyAsLong(value) : 0), loop);
         });
@@ -82,20 +89,25 @@ public final class Budget {
     /** Call it about twice a second. Beside reads, the rate stays near what has been seen to do no harm. */
     public void adjust(Load load) {
         long used = usedBytesPerSecond();
-        long cautious = 2 * slowestBytesPerSecond;
+        long cautious = 2 * floor();
         long next = switch (load) {
             case IDLE -> 2 * bytesPerSecond;
             case BUSY -> Math.min(bytesPerSecond * 5 / 4, Math.max(cautious, 2 * used));
             case SUFFERING -> Math.min(bytesPerSecond, Math.max(cautious, used)) / 2;
         };
-        bytesPerSecond = Math.clamp(next, slowestBytesPerSecond, FASTEST_BYTES_PER_SECOND);
+        bytesPerSecond = Math.clamp(next, floor(), FASTEST_BYTES_PER_SECOND);
         bytesSinceAdjusted = 0;
+        usesSinceAdjusted.clear();
         adjustedMs = loop.nowMs();
     }
 
     /** Whether, since it was last adjusted, copies have run clearly faster than the rate that they always get. */
     public boolean aboveFloor() {
-        return usedBytesPerSecond() > slowestBytesPerSecond * 3 / 2;
+        return usedBytesPerSecond() > floor() * 3 / 2;
+    }
+
+    private long floor() {
+        return usesSinceAdjusted.equals(EnumSet.of(Use.PUSH)) ? PUSH_FLOOR : slowestBytesPerSecond;
     }
 
     private long usedBytesPerSecond() {

@@ -66,5 +66,10 @@ public record Resources(
         public static Sizes forCores(int cores) {
             return new Sizes(DEFAULT.segment, DEFAULT.liveChunk, Math.min(DEFAULT.bulkChunk, cores * (256 << 10)));
         }
+
+        /** A call costs both ends as much as half a MiB does, so a push comes in large chunks even to a lone core. */
+        public int pushChunk() {
+            return Math.max(bulkChunk, 2 * liveChunk);
+        }
     }
 }
