@@ -28,11 +28,26 @@ final class PeersCommand extends Subcommand {
             description = "valkey-server. Default: the one on the PATH, else conda-forge's, fetched by micromamba.")
     private @Nullable Path valkey;
 
+    @Option(
+            names = "--at",
+            paramLabel = "RATE",
+            split = ",",
+            description = "Run Tarn alone at these rates, in keys a second per server core, as for a profile.")
+    private List<Long> rates = new ArrayList<>();
+
     @Override
     void run() throws IOException, InterruptedException {
         List<Shape> shapes = names.isEmpty()
                 ? Shape.ALL
                 : checkUsage(() -> names.stream().map(Shape::named).toList());
+        if (!rates.isEmpty()) {
+            List<String> trials = new ArrayList<>();
+            for (Shape shape : shapes) {
+                trials.addAll(Peers.runAt(shape, seed, rates, this::note));
+            }
+            print(Output.of(Map.of("seed", seed, "trials", trials)), String.join("\n", trials));
+            return;
+        }
         Path server = valkey == null ? ValkeyProgram.find() : valkey.toAbsolutePath();
         List<Peers.Result> results = new ArrayList<>();
         for (Shape shape : shapes) {

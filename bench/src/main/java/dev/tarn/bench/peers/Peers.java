@@ -63,7 +63,7 @@ public final class Peers {
         }
     }
 
-    private record Entry(Shape shape, RateSearch search) {}
+    private record Entry(Shape shape, Trials trials, RateSearch search) {}
 
     private Peers(Shape shape, long seed, Cores cores, Consumer<String> progress, Closer stores) {
         this.shape = shape;
@@ -79,13 +79,27 @@ public final class Peers {
 
     public static List<Result> compare(Shape shape, long seed, Path valkeyServer, Consumer<String> progress)
             throws IOException {
+        return with(shape, seed, progress, (peers, dir) -> peers.compare(valkeyServer, dir));
+    }
+
+    /** Runs Tarn alone at each rate, in keys a second per server core, as for a profile. Returns a line for each. */
+    public static List<String> runAt(Shape shape, long seed, List<Long> rates, Consumer<String> progress)
+            throws IOException {
+        return with(shape, seed, progress, (peers, dir) -> peers.runAt(rates, dir));
+    }
+
+    private interface Job<T> {
+        T run(Peers peers, Path dir) throws IOException;
+    }
+
+    private static <T> T with(Shape shape, long seed, Consumer<String> progress, Job<T> job) throws IOException {
         List<Integer> all = Cores.allowed();
         Path dir = Files.createTempDirectory("tarn-peers-");
         try (Closer stores = Closer.create()) {
             Cores cores = Cores.divide(all, shape.servers());
             Cores.pinThisProcess(cores.load());
             progress.accept(shape.name());
-            return new Peers(shape, seed, cores, progress, stores).compare(valkeyServer, dir);
+            return job.run(new Peers(shape, seed, cores, progress, stores), dir);
         } finally {
             Cores.pinThisProcess(all);
             MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -111,6 +125,16 @@ public final class Peers {
                 .toList();
     }
 
+    private List<String> runAt(List<Long> rates, Path dir) throws IOException {
+        Entry tarn = tarn(dir.resolve("tarn"));
+        Cores.pinThisProcess(cores.background());
+        tarn.search.warmUp();
+        return rates.stream()
+                .map(keys -> (double) keys * shape.servers() / shape.batchKeys())
+                .map(reads -> tarn.trials.run(reads, RateSearch.Length.WHOLE).line(shape.servers()))
+                .toList();
+    }
+
     private Entry tarn(Path dir) throws IOException {
         Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-peers-");
         stores.register(() -> MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE));
@@ -129,7 +153,7 @@ public final class Peers {
 
     private Entry enter(Shape layout, Contender store) {
         Trials trials = new Trials(store, layout, layout.workload(seed), cores, progress);
-        return new Entry(layout, new RateSearch(startRate(layout), trials::run));
+        return new Entry(layout, trials, new RateSearch(startRate(layout), trials::run));
     }
 
     private Result result(RateSearch tarn, Entry peer) {

@@ -52,6 +52,12 @@ final class RateSearch {
         rate = startRate / (1 << (WARMUP_TRIALS - 1));
     }
 
+    void warmUp() {
+        while (length == Length.WARMUP) {
+            runNext();
+        }
+    }
+
     boolean done() {
         return length == Length.WHOLE && isNarrow();
     }
