@@ -22,7 +22,12 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             new Shape("score-100x15KB", 1, 100, 15 * 1024, 100_000, Set.of(Trait.SCORES)));
 
     /** These run only when they are named. */
-    private static final List<Shape> OTHERS = List.of(mainJob("no-push"), mainJob("self-check", Trait.AGAINST_ITSELF));
+    private static final List<Shape> OTHERS = List.of(
+            mainJob("no-push"),
+            mainJob("self-check", Trait.AGAINST_ITSELF),
+            // One server's share of the main job, for a machine with few cores.
+            new Shape("one-server", 1, 50, 1024, 500_000, Set.of(Trait.RELOADS)),
+            new Shape("one-server-defaults", 1, 50, 1024, 500_000, Set.of(Trait.RELOADS, Trait.CLIENT_DEFAULTS)));
 
     private static final int SESSION_READS = 100;
     private static final int WRITES_PER_SECOND = 1000;

@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 /** Runs trials of one store on the measured cores. */
 final class Trials {
     private static final Duration PATIENCE = Duration.ofMillis(200);
-    private static final double RELOADED_ROWS_PER_SECOND = 50_000;
+
+    /** That is 50,000 rows a second in the main job. */
+    private static final int RELOAD_SECONDS = 20;
     /** A run goes on for this long after a swap, since the clearing up is part of it. */
     private static final Duration AFTER_RELOAD = Duration.ofSeconds(3);
 
@@ -41,7 +43,7 @@ final class Trials {
     /** A whole trial is one window or, with a reload, as many as that takes. */
     Trial run(double readsPerSecond, RateSearch.Length length) {
         boolean reloads = length == RateSearch.Length.WHOLE && shape.has(Shape.Trait.RELOADS);
-        int seconds = length.seconds + (reloads ? (int) (workload.keys() / RELOADED_ROWS_PER_SECOND) : 0);
+        int seconds = length.seconds + (reloads ? RELOAD_SECONDS : 0);
         takeCores();
         try {
             Trial trial = measure(new Load(workload.at(readsPerSecond, seconds), target, PATIENCE), reloads);
@@ -55,7 +57,7 @@ final class Trials {
     private Trial measure(Load load, boolean reloads) {
         FutureTask<Long> reload = new FutureTask<>(() -> {
             Thread.sleep(Duration.ofSeconds(1));
-            store.reload(RELOADED_ROWS_PER_SECOND);
+            store.reload((double) workload.keys() / RELOAD_SECONDS);
             return System.nanoTime() + AFTER_RELOAD.toNanos();
         });
         List<Integer> cpus = Stream.concat(cores.servers().stream(), cores.readers().stream())
