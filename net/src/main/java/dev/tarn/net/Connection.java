@@ -46,8 +46,10 @@ final class Connection {
     private final Queue<Request<?>> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final IntObjectMap<Request<?>> awaited = new IntObjectHashMap<>();
+    private final Receipts receipts = new Receipts();
     private @Nullable ChannelFuture connecting;
     private int lastId;
+    private int lastIdAtSweep;
     private boolean sweepScheduled;
     private long silentSinceMs = NOT_WAITING;
 
@@ -101,6 +103,7 @@ final class Connection {
             if (done.isSuccess()) {
                 ByteBuf hello = attempt.channel().alloc().buffer();
                 Frames.writeHello(hello, clusterId);
+                Frames.writeReceipt(hello, Frames.FIRST_RECEIPT);
                 attempt.channel().writeAndFlush(hello);
                 writeOutbox(attempt.channel());
             } else {
@@ -126,6 +129,7 @@ final class Connection {
             return;
         }
         ByteBuf out = channel.alloc().directBuffer(2048);
+        receipts.writeIfDue(out);
         for (Request<?> request = outbox.poll(); request != null; request = outbox.poll()) {
             append(request, out);
         }
@@ -146,7 +150,7 @@ final class Connection {
 
     /** One timer for all of a connection's deadlines costs far less than one for each. */
     private void scheduleSweep() {
-        if (!sweepScheduled && !(awaited.isEmpty() && outbox.isEmpty())) {
+        if (!sweepScheduled && (!awaited.isEmpty() || !outbox.isEmpty() || receipts.isDue())) {
             sweepScheduled = true;
             loop.schedule(this::sweep, SWEEP_PERIOD_MS, TimeUnit.MILLISECONDS);
         }
@@ -173,12 +177,23 @@ final class Connection {
                 drop(connecting.channel(), failure);
             }
         }
+        returnReceiptIfIdle();
         scheduleSweep();
+    }
+
+    private void returnReceiptIfIdle() {
+        if (receipts.isDue() && lastId == lastIdAtSweep && connecting != null && connecting.isSuccess()) {
+            ByteBuf out = connecting.channel().alloc().directBuffer(Frames.HEADER_BYTES);
+            receipts.writeIfDue(out);
+            connecting.channel().writeAndFlush(out);
+        }
+        lastIdAtSweep = lastId;
     }
 
     private void drop(Channel channel, TarnException failure) {
         if (connecting != null && connecting.channel().equals(channel)) {
             connecting = null;
+            receipts.forget();
             silentSinceMs = NOT_WAITING;
             List<Request<?>> lost = List.copyOf(awaited.values());
             awaited.clear();
@@ -218,6 +233,14 @@ final class Connection {
 
         @Override
         void onFrame(ChannelHandlerContext context, byte type, int id, ByteBuf body) {
+            if (type == Frames.RECEIPT) {
+                // One from a connection that was dropped would free what its successor still has on loan.
+                if (connecting != null && connecting.channel().equals(context.channel())) {
+                    receipts.read(id);
+                    scheduleSweep();
+                }
+                return;
+            }
             if (id == 0) {
                 drop(
                         context.channel(),

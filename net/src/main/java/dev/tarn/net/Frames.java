@@ -39,6 +39,12 @@ final class Frames {
 
     static final byte GET = 3;
 
+    /** Has no body, and its id is a number of {@link Loans}. */
+    static final byte RECEIPT = 4;
+
+    /** Offers to return receipts. Release 0.1.0 refuses it under this id, which is no request's. */
+    static final int FIRST_RECEIPT = -1;
+
     private static final int LARGE_BODY_BYTES = 64 << 10;
 
     private Frames() {}
@@ -58,6 +64,10 @@ final class Frames {
         int start = begin(out, HELLO, 0);
         out.writeInt(FORMAT).writeCharSequence(clusterId, StandardCharsets.UTF_8);
         end(out, start);
+    }
+
+    static void writeReceipt(ByteBuf out, int number) {
+        begin(out, RECEIPT, number);
     }
 
     static void checkHello(byte type, ByteBuf body, String clusterId) {

@@ -22,7 +22,11 @@ public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
-    public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
+    public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames, Lender lender) {
+        public Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
+            this(calls, gets, datasetNames, Lender.NONE);
+        }
+
         private Services behind(Tls tls, Channel channel) {
             RequestAuthorizer authorizer = new RequestAuthorizer(
                     tls.keyring(), tls.acceptCertified(channel), new CallRules(datasetNames), calls, gets);

@@ -38,7 +38,8 @@ final class ServedConnection extends Frames.Reader {
     private final Buffers.Share share;
     private final int maxRequestBytes;
     private final boolean admitted;
-    private final GatheredReplies gathered = new GatheredReplies();
+    private final Loans loans;
+    private final GatheredReplies gathered;
     private volatile long lastUsedNanos = System.nanoTime();
     private long arrivalNanos;
     private boolean greeted;
@@ -49,6 +50,8 @@ final class ServedConnection extends Frames.Reader {
         this.clusterId = clusterId;
         calls = services.calls();
         gets = services.gets();
+        loans = new Loans(services.lender());
+        gathered = new GatheredReplies(loans);
         share = capacity.buffers().shareOf(channel);
         maxRequestBytes = (int) Math.min(Frames.MAX_BODY_BYTES, capacity.buffers().limitBytes);
         admitted = capacity.connections().admit(channel, () -> lastUsedNanos);
@@ -71,6 +74,10 @@ final class ServedConnection extends Frames.Reader {
             Frames.checkHello(type, body, clusterId);
             greeted = true;
             setStalled(context, false);
+            return;
+        }
+        if (type == Frames.RECEIPT && !body.isReadable()) {
+            loans.returned(context, id);
             return;
         }
         boolean first = !reading;
@@ -142,6 +149,7 @@ final class ServedConnection extends Frames.Reader {
         setStalled(context, false);
         gets.flush();
         gathered.flush(context);
+        loans.close();
     }
 
     private void setStalled(ChannelHandlerContext context, boolean stalled) {

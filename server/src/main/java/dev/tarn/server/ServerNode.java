@@ -1,5 +1,7 @@
 package dev.tarn.server;
 
+import dev.tarn.server.send.ReplySlabs;
+import dev.tarn.net.Lender;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import dev.tarn.log.KafkaLog;
@@ -54,15 +56,16 @@ public final class ServerNode implements RunningNode {
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
         core.keepWithin(new MachineMemory(Threads.memoryBytes(bytesFrom(MEMORY_VARIABLE))));
+        Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         if (Boolean.getBoolean("tarn.rehearse")) {
             Thread.ofPlatform()
                     .daemon()
                     .name("tarn-rehearsal")
-                    .start(() -> Rehearsal.run(loop, UUID.randomUUID().toString(), reads));
+                    .start(() -> Rehearsal.run(loop, UUID.randomUUID().toString(), reads, lender));
         }
         GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
-                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf)));
+                cluster, node.listen(), node.port(), new RpcServer.Services(core, gets, catalog::nameOf, lender)));
         parts.register(listener::close);
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.net.Lender;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -86,15 +87,15 @@ public final class Rehearsal {
      *
      * @param secret only a caller that knows it gets past the hello
      */
-    public static void run(Loop loop, String secret, ReadService real) {
+    public static void run(Loop loop, String secret, ReadService real, Lender lender) {
         try {
-            runWhile(loop, secret, round -> round < ROUNDS && real.p99Micros() == 0);
+            runWhile(loop, secret, lender, round -> round < ROUNDS && real.p99Micros() == 0);
         } catch (IOException | RuntimeException e) {
             LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
         }
     }
 
-    static void runWhile(Loop loop, String secret, IntPredicate goesOn) throws IOException {
+    static void runWhile(Loop loop, String secret, Lender lender, IntPredicate goesOn) throws IOException {
         Path dir = Files.createTempDirectory("tarn-rehearsal");
         try (Base base = Base.open(dir.resolve("base"));
                 StreamStore stream = StreamStore.open(dir.resolve("stream"), StreamStore.DEFAULT_SEGMENT_BYTES)) {
@@ -109,6 +110,7 @@ public final class Rehearsal {
             rehearsal.read(
                     new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()),
                     secret,
+                    lender,
                     goesOn);
         }
     }
@@ -161,10 +163,10 @@ public final class Rehearsal {
         return catalog;
     }
 
-    private void read(ReadService reads, String secret, IntPredicate goesOn) {
+    private void read(ReadService reads, String secret, Lender lender, IntPredicate goesOn) {
         ClusterConfig own = new ClusterConfig(secret, List.of());
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null);
+        RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, lender);
         try (RpcServer server = RpcServer.start(own, host, 0, services);
                 NettyTransport caller = new NettyTransport(own, 1)) {
             String address = HostAndPort.fromParts(host, server.port()).toString();

@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.net.Lender;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tarn.net.ThreadLoop;
@@ -10,7 +11,7 @@ class RehearsalTest {
     @Test
     void noRehearsedReadFails() {
         try (ThreadLoop loop = new ThreadLoop("test")) {
-            assertThatNoException().isThrownBy(() -> Rehearsal.runWhile(loop, "secret", round -> round < 3));
+            assertThatNoException().isThrownBy(() -> Rehearsal.runWhile(loop, "secret", Lender.NONE, round -> round < 3));
         }
     }
 }

@@ -35,6 +35,11 @@ public final class Libc {
     private static final int IO_SETUP = ARM ? 0 : 206;
     private static final int IO_SUBMIT = ARM ? 2 : 209;
     private static final int IO_GETEVENTS = ARM ? 4 : 208;
+    private static final int FCNTL = ARM ? 25 : 72;
+    private static final int VMSPLICE = ARM ? 75 : 278;
+    private static final int SPLICE = ARM ? 76 : 275;
+    private static final int F_SETPIPE_SZ = 1031;
+    private static final int SPLICE_F_NONBLOCK = 2;
     private static final int AT_FDCWD = -100;
     private static final int O_CLOEXEC = 0x80000;
     private static final int O_DIRECT = ARM ? 0x10000 : 0x4000;
@@ -45,7 +50,7 @@ public final class Libc {
 
     private static final MethodHandle SYSCALL = link(
             "syscall",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
     private static final MethodHandle MADVISE =
             link("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
@@ -57,11 +62,11 @@ public final class Libc {
 
     private Libc() {}
 
-    /** Advice is only a hint, so its result is ignored. The range must stay mapped during the call. */
-    public static void advise(long address, long length, int advice) {
+    /** False if the advice was refused. The range must stay mapped during the call. */
+    public static boolean advise(long address, long length, int advice) {
         long start = address & -PAGE_BYTES;
         try {
-            int _ = (int) MADVISE.invokeExact(start, address + length - start, advice);
+            return (int) MADVISE.invokeExact(start, address + length - start, advice) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("madvise failed", e);
         }
@@ -136,9 +141,26 @@ public final class Libc {
         return syscall(IO_GETEVENTS, context, 1, most, events.address(), 0);
     }
 
+    public static void setPipeBytes(int pipe, int bytes) {
+        syscall(FCNTL, pipe, F_SETPIPE_SZ, bytes, 0, 0);
+    }
+
+    /** Puts the memory that one iovec names into a pipe, by reference. */
+    public static long vmsplice(int pipe, MemorySegment vector) {
+        return syscall(VMSPLICE, pipe, vector.address(), 1, SPLICE_F_NONBLOCK, 0);
+    }
+
+    public static long splice(int pipe, int target, long bytes) {
+        return syscall(SPLICE, pipe, 0, target, 0, bytes, SPLICE_F_NONBLOCK);
+    }
+
     private static long syscall(long number, long a, long b, long c, long d, long e) {
+        return syscall(number, a, b, c, d, e, 0);
+    }
+
+    private static long syscall(long number, long a, long b, long c, long d, long e, long f) {
         try {
-            return LINUX ? (long) SYSCALL.invokeExact(number, a, b, c, d, e) : -1;
+            return LINUX ? (long) SYSCALL.invokeExact(number, a, b, c, d, e, f) : -1;
         } catch (Throwable thrown) {
             throw new IllegalStateException("System call " + number + " failed", thrown);
         }
