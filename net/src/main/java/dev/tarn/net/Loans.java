@@ -68,9 +68,8 @@ final class Loans {
 
     /** Lends what the socket takes at once, writes a copy of the rest to the channel, and releases the buffer. */
     void send(ChannelHandlerContext context, Lendable replies) {
-        boolean lends = replies.capacity() == replies.loanBytes
-                && replies.isWritable(Frames.HEADER_BYTES)
-                && drain(context);
+        boolean lends =
+                replies.capacity() == replies.loanBytes && replies.isWritable(Frames.HEADER_BYTES) && drain(context);
         if (lends) {
             open.add(replies.loan);
             Frames.writeReceipt(replies, lastReturned + open.size());
@@ -90,7 +89,8 @@ final class Loans {
     private static boolean drain(ChannelHandlerContext context) {
         Channel channel = context.channel();
         context.flush();
-        return channel.isActive() && channel.bytesBeforeUnwritable() > channel.config().getWriteBufferHighWaterMark();
+        return channel.isActive()
+                && channel.bytesBeforeUnwritable() > channel.config().getWriteBufferHighWaterMark();
     }
 
     void close() {

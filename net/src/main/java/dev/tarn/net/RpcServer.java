@@ -22,7 +22,8 @@ public final class RpcServer implements AutoCloseable {
     private static final WriteBufferWaterMark UNSENT_REPLIES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     /** What a server answers with. Datasets' names, by id, are for checking a caller's rights. */
-    public record Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames, Lender lender) {
+    public record Services(
+            CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames, Lender lender) {
         public Services(CallHandler calls, GetService gets, LongFunction<@Nullable String> datasetNames) {
             this(calls, gets, datasetNames, Lender.NONE);
         }

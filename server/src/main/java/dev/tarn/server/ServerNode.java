@@ -1,10 +1,9 @@
 package dev.tarn.server;
 
-import dev.tarn.server.send.ReplySlabs;
-import dev.tarn.net.Lender;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.net.Lender;
 import dev.tarn.net.RpcServer;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.ErrorCode;
@@ -16,6 +15,7 @@ import dev.tarn.protocol.runtime.RunningNode;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.read.Rehearsal;
 import dev.tarn.server.replica.Catalog;
+import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;

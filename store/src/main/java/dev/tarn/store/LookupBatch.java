@@ -184,16 +184,15 @@ public final class LookupBatch {
         }
     }
 
-    /** Pulls the start of each located entry into the processor's cache. Waits for the disk if one is cold. */
+    /**
+     * Pulls the ends of each located entry into the processor's cache, so that their page walks overlap. Loading the lines
+     * between them costs more than it saves the copy. Waits for the disk if an entry is cold.
+     */
     public void touch() {
         if (count > 1) {
             prefetcher.begin();
-            // Each entry's ends come first. Their page walks overlap, where its other lines would queue behind one.
             for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
                 probes[i].prefetchEntryEnds(prefetcher);
-            }
-            for (int i = 0; i < Math.min(count, TOUCH_KEYS); i++) {
-                probes[i].prefetchEntryMiddle(prefetcher);
             }
             prefetcher.finish();
         }

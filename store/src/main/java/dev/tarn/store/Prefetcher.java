@@ -54,7 +54,7 @@ final class Prefetcher {
     }
 
     /** The lines of a range that {@link #addEnds} may miss. */
-    void addMiddle(Mapping mapping, long position, int length) {
+    private void addMiddle(Mapping mapping, long position, int length) {
         long first = mapping.addressIfOpen(position, length);
         if (first != 0) {
             int lines = (length - 1) / LINE_BYTES;

@@ -142,12 +142,6 @@ final class Probe {
         }
     }
 
-    void prefetchEntryMiddle(Prefetcher prefetcher) {
-        if (atEntry()) {
-            prefetcher.addMiddle(mapping(), position, Math.min(size, LookupBatch.TOUCH_BYTES));
-        }
-    }
-
     /** Walks from the start, on the stream's current index. */
     void start() {
         indexHash = source().indexHash(keyBytes(), keyStart, keyLength);

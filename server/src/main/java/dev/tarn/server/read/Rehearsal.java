@@ -1,12 +1,12 @@
 package dev.tarn.server.read;
 
-import dev.tarn.net.Lender;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.tarn.net.Lender;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
 import dev.tarn.proto.BaseFeed;

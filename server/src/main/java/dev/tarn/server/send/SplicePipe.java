@@ -1,6 +1,5 @@
 package dev.tarn.server.send;
 
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tarn.store.io.Libc;
@@ -8,6 +7,7 @@ import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands memory to a socket by reference, through a pipe. The kernel then allocates no pages for it and copies nothing,

@@ -1,8 +1,8 @@
 package dev.tarn.server.read;
 
-import dev.tarn.net.Lender;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tarn.net.Lender;
 import dev.tarn.net.ThreadLoop;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +11,8 @@ class RehearsalTest {
     @Test
     void noRehearsedReadFails() {
         try (ThreadLoop loop = new ThreadLoop("test")) {
-            assertThatNoException().isThrownBy(() -> Rehearsal.runWhile(loop, "secret", Lender.NONE, round -> round < 3));
+            assertThatNoException()
+                    .isThrownBy(() -> Rehearsal.runWhile(loop, "secret", Lender.NONE, round -> round < 3));
         }
     }
 }
