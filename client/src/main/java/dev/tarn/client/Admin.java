@@ -23,6 +23,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -39,11 +40,15 @@ public final class Admin {
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
     private static final Duration SERVED_TIMEOUT = Duration.ofMinutes(1);
 
+    private final Loop loop;
+    private final Lifetime lifetime;
     private final ControlView control;
     private final Commands commands;
     private final Transport transport;
 
-    Admin(ControlView control, Commands commands, Transport transport) {
+    Admin(Loop loop, ControlView control, Commands commands, Transport transport, Lifetime lifetime) {
+        this.loop = loop;
+        this.lifetime = lifetime;
         this.control = control;
         this.commands = commands;
         this.transport = transport;
@@ -172,7 +177,15 @@ public final class Admin {
         return change(dataset, Command.newBuilder().setTryPush(trial))
                 .thenCompose(asked -> awaitState(state -> onTrial(state, dataset, pushId), timeout))
                 .thenApply(state ->
-                        States.requireDataset(state, dataset, 0).getCanary().getNumber());
+                        States.requireDataset(state, dataset, 0).getCanary().getNumber())
+                .thenCompose(this::onceNamed);
+    }
+
+    /** Busy clients put off reading a version that their servers have. */
+    private <T> CompletableFuture<T> onceNamed(T result) {
+        CompletableFuture<T> named = lifetime.bound(new CompletableFuture<>());
+        loop.schedule(VersionChoice.DELAY_MS, () -> named.complete(result));
+        return named;
     }
 
     private static boolean onTrial(ClusterState state, String name, long pushId) {
@@ -214,7 +227,7 @@ public final class Admin {
         return StreamedKeys.ask(transport, state(), datasets);
     }
 
-    /** Completes once all healthy regions serve the version or a later one. */
+    /** Completes once all healthy regions serve the version or a later one, and their clients read it. */
     public CompletableFuture<Dataset> awaitServed(String dataset, long version, Duration timeout) {
         return awaitState(state -> served(state, States.requireDataset(state, dataset, 0), version), timeout)
                 .handle((state, failure) -> {
@@ -229,7 +242,8 @@ public final class Admin {
                                     "Not all healthy regions serve version " + version + " of " + dataset + " yet. "
                                             + cause.getMessage(),
                                     cause);
-                });
+                })
+                .thenCompose(served -> version == 0 ? CompletableFuture.completedFuture(served) : onceNamed(served));
     }
 
     private static boolean served(ClusterState state, Dataset dataset, long version) {

@@ -1,28 +1,91 @@
 package dev.tarn.client;
 
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.records.ValueCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a batch-get found, by key, with values as the servers store them.
- *
- * @param positions what a replica must have reached to give each answer or a later one; 0 if the base gave it
- * @param freshAsOfMs they lack nothing that was saved before this time
+ * What a batch-get has found at one version, by distinct key. Each value is as the servers store it, and stays where it
+ * is: in the body of a reply, or in a cache's entry. So no array here may be changed or given to a caller.
  */
-record Answers(long version, int[] partitions, byte[] @Nullable [] values, long[] positions, long freshAsOfMs) {
+final class Answers {
+    final long version;
+    /** Null for an absent key. */
+    final byte[] @Nullable [] arrays;
+
+    final int[] starts;
+    final int[] lengths;
+    /** What a replica must have reached to give each answer or a later one; 0 if the base gave it. */
+    final long[] positions;
+
+    /** They lack nothing that was saved before this time. */
+    long freshAsOfMs = Long.MAX_VALUE;
+
+    private final List<GetReply> replies = new ArrayList<>();
+
+    Answers(long version, int keys) {
+        this.version = version;
+        arrays = new byte[keys][];
+        starts = new int[keys];
+        lengths = new int[keys];
+        positions = new long[keys];
+    }
+
+    /** Takes the reply's answer at an index, which is FOUND or ABSENT. Then {@link #keep} the reply. */
+    void set(int key, GetReply reply, int index) {
+        arrays[key] = reply.outcomes()[index] == Outcome.FOUND ? reply.body() : null;
+        starts[key] = reply.starts()[index];
+        lengths[key] = reply.lengths()[index];
+        positions[key] = reply.positions()[index];
+    }
+
+    void set(int key, CacheEntry entry) {
+        arrays[key] = entry.found ? entry.keyAndValue : null;
+        starts[key] = entry.keyLength;
+        lengths[key] = entry.keyAndValue.length - entry.keyLength;
+        positions[key] = entry.position;
+    }
+
+    void keep(GetReply reply) {
+        replies.add(reply);
+    }
+
+    /** The values may be overwritten from now on. */
+    void recycle() {
+        replies.forEach(GetReply::recycle);
+        replies.clear();
+    }
+
+    byte @Nullable [] copyOf(int key) {
+        byte[] array = arrays[key];
+        return array == null ? null : Arrays.copyOfRange(array, starts[key], starts[key] + lengths[key]);
+    }
+
+    /** One that is not affected when this is recycled. */
+    Answers detached() {
+        Answers copy = new Answers(version, arrays.length);
+        Arrays.setAll(copy.arrays, this::copyOf);
+        System.arraycopy(lengths, 0, copy.lengths, 0, lengths.length);
+        System.arraycopy(positions, 0, copy.positions, 0, positions.length);
+        copy.freshAsOfMs = freshAsOfMs;
+        return copy;
+    }
+
     /** Only a base's values are ever compressed. */
     boolean mayBeCompressed(int key) {
-        byte[] value = values[key];
-        return value != null && positions[key] == 0 && Coding.mayBeCompressed(value);
+        byte[] array = arrays[key];
+        return array != null && positions[key] == 0 && Coding.mayBeCompressed(array, starts[key], lengths[key]);
     }
 
     /** The first key that {@link #mayBeCompressed}, or -1. */
     int firstCompressed() {
-        for (int key = 0; key < values.length; key++) {
+        for (int key = 0; key < arrays.length; key++) {
             if (mayBeCompressed(key)) {
                 return key;
             }
@@ -30,19 +93,19 @@ record Answers(long version, int[] partitions, byte[] @Nullable [] values, long[
         return -1;
     }
 
-    /** Throws TOO_LARGE where the same values would be too large uncompressed. */
-    List<byte @Nullable []> decoded(Coding coding) {
-        if (coding.dictionary().isEmpty()) {
-            return Collections.unmodifiableList(Arrays.asList(values));
-        }
-        long bytes = 0;
-        for (int key = 0; key < values.length; key++) {
-            byte[] value = values[key];
-            if (value != null) {
-                bytes += mayBeCompressed(key) ? coding.decodedBytes(value) : value.length;
+    /** Of a dataset of records: how many schemas it takes to read the values. */
+    int schemasNamed(Codings.Known base) {
+        boolean compressed = base.coding().dictionary().isPresent();
+        int highest = compressed ? base.schemas() : 0;
+        for (int key = 0; key < arrays.length; key++) {
+            byte[] array = arrays[key];
+            if (array != null && lengths[key] > 0 && !(compressed && mayBeCompressed(key))) {
+                // Ids below 128 take one byte.
+                int first = array[starts[key]];
+                int id = first >= 0 ? first : ValueCodec.schemaId(ByteBuffer.wrap(array, starts[key], lengths[key]));
+                highest = Math.max(highest, id);
             }
         }
-        Limits.check("The size in bytes of a batch-get's values", bytes, Limits.REQUEST_BYTES);
-        return new LazyValues<>(values.length, key -> mayBeCompressed(key) ? coding.decode(values[key]) : values[key]);
+        return highest;
     }
 }

@@ -1,104 +1,95 @@
 package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
-import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.get.View;
-import java.util.HexFormat;
+import dev.tarn.protocol.Limits;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A request's keys, hashed, with what its session demands of each. */
+/**
+ * A batch-get's distinct keys, each hashed once and placed, with what its session demands. A key that is named twice is
+ * read once: two reads of it could reach two replicas, or fall on both sides of a write, and so give two values.
+ */
 final class Batch {
+    private static final int MAX_PROBES = 64;
+
+    final Dataset dataset;
+    final byte[][] keys;
+    /** Each key's {@link KeyHash}, which also serves to find repeats, and the key in a cache. */
+    final long[] hashes;
+
     final int[] partitions;
-    /** Negative for a held push, which is then the only one to read. */
+    final long[] minPositions;
     final long versionFloor;
+    /** For each of the caller's keys, its index among the distinct ones. Null if none repeats. */
+    final int @Nullable [] order;
 
-    final @Nullable HeldValues held;
-
-    private final long datasetId;
-    private final int schemas;
-    private final long deadlineMs;
-    private final byte[][] keys;
-    private final long[] minPositions;
-    private final @Nullable View view;
-
-    /** @param cache whose values servers may confirm */
-    Batch(ReadRequest request, Dataset dataset, @Nullable ReadCache cache) {
-        List<byte[]> encoded = request.keys().apply(dataset);
-        datasetId = dataset.getId();
-        view = request.view();
-        schemas = view == null ? 0 : dataset.getSchemasCount();
-        deadlineMs = request.deadlineMs();
-        keys = encoded.toArray(new byte[encoded.size()][]);
-        partitions = new int[keys.length];
-        minPositions = new long[keys.length];
+    /** Throws if a key is past a limit, or the session is another dataset's. */
+    Batch(Dataset dataset, List<byte[]> named, @Nullable Session session) {
+        Limits.check("The number of keys in a request", named.size(), Limits.KEYS_PER_REQUEST);
+        this.dataset = dataset;
+        byte[][] all = named.toArray(new byte[0][]);
+        long[] allHashes = new long[all.length];
+        for (int key = 0; key < all.length; key++) {
+            Limits.checkKey(all[key]);
+            allHashes[key] = KeyHash.of(all[key]);
+        }
+        if (all.length > 1 && mayRepeat(allHashes)) {
+            int[] indexes = new int[all.length];
+            int distinct = keepFirsts(all, allHashes, indexes);
+            keys = Arrays.copyOf(all, distinct);
+            hashes = Arrays.copyOf(allHashes, distinct);
+            order = distinct == all.length ? null : indexes;
+        } else {
+            keys = all;
+            hashes = allHashes;
+            order = null;
+        }
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
-        long[] hashes = new long[keys.length];
-        for (int i = 0; i < keys.length; i++) {
-            hashes[i] = KeyHash.of(keys[i]);
-            partitions[i] = placement.partition(keys[i], 0, keys[i].length, hashes[i]);
+        partitions = new int[keys.length];
+        for (int key = 0; key < keys.length; key++) {
+            partitions[key] = placement.partition(keys[key], 0, keys[key].length, hashes[key]);
         }
-        boolean whole = view == null && request.heldPush() == 0;
-        held = cache != null && whole ? new HeldValues(cache, datasetId, keys, hashes) : null;
-        Session session = request.session();
-        versionFloor = session == null
-                ? floorOf(dataset, request.heldPush())
-                : session.floors(dataset, partitions, minPositions);
+        minPositions = new long[keys.length];
+        versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
     }
 
-    private static long floorOf(Dataset dataset, long heldPush) {
-        if (heldPush == 0) {
-            return 0;
+    /** Whether two hashes are equal, or so alike that the keys may have been chosen to fill one end of a table. */
+    private static boolean mayRepeat(long[] hashes) {
+        // Open addressing, at most a quarter full. A slot holds an index plus one.
+        char[] table = new char[8 * Integer.highestOneBit(hashes.length)];
+        int mask = table.length - 1;
+        for (int key = 0; key < hashes.length; key++) {
+            int slot = (int) hashes[key] & mask;
+            for (int probes = 0; table[slot] != 0; slot = (slot + 1) & mask) {
+                if (hashes[table[slot] - 1] == hashes[key] || ++probes == MAX_PROBES) {
+                    return true;
+                }
+            }
+            table[slot] = (char) (key + 1);
         }
-        if (States.push(dataset, heldPush)
-                .filter(push -> push.getHeld() && States.running(push))
-                .isEmpty()) {
-            throw new TarnException(
-                    ErrorCode.NOT_FOUND,
-                    dataset.getSpec().getName() + " has no held push "
-                            + HexFormat.of().toHexDigits(heldPush));
+        return false;
+    }
+
+    /** Moves the distinct keys to the front, and returns their number. A tree, so that no list of keys is slow. */
+    private static int keepFirsts(byte[][] keys, long[] hashes, int[] indexes) {
+        Map<Hashed, Integer> firsts = new TreeMap<>();
+        for (int key = 0; key < keys.length; key++) {
+            indexes[key] = firsts.computeIfAbsent(new Hashed(hashes[key], keys[key]), unused -> firsts.size());
+            keys[indexes[key]] = keys[key];
+            hashes[indexes[key]] = hashes[key];
         }
-        return States.previewNumber(heldPush);
+        return firsts.size();
     }
 
-    /** The version to read, if the other is the newest that is known. */
-    long versionFor(long newest) {
-        return versionFloor < 0 ? versionFloor : Math.max(newest, versionFloor);
-    }
-
-    /** The key, if this asks for one whole value. */
-    byte @Nullable [] loneKey() {
-        return keys.length == 1 && view == null && versionFloor >= 0 ? keys[0] : null;
-    }
-
-    /** Whether any answer to this would suit the other's session too. Both ask for the same lone key. */
-    boolean demandsAllThat(Batch other) {
-        return versionFloor >= other.versionFloor && minPositions[0] >= other.minPositions[0];
-    }
-
-    GetRequest requestFor(Part part, long version) {
-        byte[][] partKeys = new byte[part.size][];
-        long[] partPositions = new long[part.size];
-        for (int i = 0; i < part.size; i++) {
-            partKeys[i] = keys[part.keys[i]];
-            partPositions[i] = minPositions[part.keys[i]];
+    private record Hashed(long hash, byte[] key) implements Comparable<Hashed> {
+        @Override
+        public int compareTo(Hashed other) {
+            return hash != other.hash ? Long.compare(hash, other.hash) : Arrays.compare(key, other.key);
         }
-        return new GetRequest(
-                datasetId,
-                version,
-                partKeys,
-                partPositions,
-                part.waitMs,
-                view,
-                true,
-                (int) (deadlineMs - part.sentMs),
-                schemas,
-                part.replica.remote(),
-                held == null ? GetRequest.NONE_HELD : held.of(part, version));
     }
 }

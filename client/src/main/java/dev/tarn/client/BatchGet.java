@@ -1,20 +1,21 @@
 package dev.tarn.client;
 
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how one batch-get goes on: which version to read, and when to hedge, fail over, pause or give up. Events go
- * in, and {@link #next} says what to do. Not thread-safe; {@link RunningGet} drives it.
+ * in, and {@link #next} says what to do. Not thread-safe; {@link Read} drives it.
  *
- * <p>It reads the newest version that anyone has shown it. When a key has tried every replica, the whole request falls
+ * <p>It reads the version that the client names, or a newer one that its session or a reply calls for. When a key has tried every replica, the whole request falls
  * back to an older version if the replicas lack this one and the session allows. Otherwise it pauses and starts over.
  */
 final class BatchGet {
@@ -27,17 +28,21 @@ final class BatchGet {
     private static final long HURRY_MS = 250;
 
     private static final long BAD_LAG_MS = 5000;
-    private static final long SHUN_MS = 1000;
-    private static final long SHUN_OVERLOADED_MS = 50;
     private static final long FIRST_PAUSE_MS = 8;
     private static final long MAX_PAUSE_MS = 256;
     private static final long MAX_GRACE_MS = 50;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Batch batch;
+    final Batch batch;
+
+    private final ReadRequest<?> request;
+    private final @Nullable CacheUse cache;
     private final long deadlineMs;
-    private final Admission admission;
-    private final List<RegionPace> unreached = new ArrayList<>();
+    /** The number under which servers know the held push that is read, which is then the only version; or 0. */
+    private final long heldVersion;
+
+    private final ReadLimit limit;
+    private final List<Latency> unreached = new ArrayList<>();
 
     private Route route;
     private VersionRead read;
@@ -55,14 +60,67 @@ final class BatchGet {
     private boolean sessionAhead;
     private @Nullable TarnException lastFailure;
 
-    BatchGet(Batch batch, Route route, long deadlineMs, Admission admission, int salt) {
+    BatchGet(ReadRequest<?> request, Batch batch, @Nullable CacheUse cache, Route route, long nowMs, int salt) {
+        this.request = request;
         this.batch = batch;
+        this.cache = cache;
         this.route = route;
-        this.deadlineMs = deadlineMs;
-        this.admission = admission;
         this.salt = salt;
-        newestVersion = batch.versionFor(route.newestVersion.get());
-        read = new VersionRead(newestVersion, batch.partitions);
+        deadlineMs = request.deadlineMs();
+        limit = route.limit;
+        heldVersion = heldVersion(route, request.options().heldPush());
+        newestVersion = versionFor(route.versions.forNewRead(nowMs));
+        read = new VersionRead(newestVersion, batch, cache, nowMs);
+    }
+
+    private static long heldVersion(Route route, long heldPush) {
+        if (heldPush == 0) {
+            return 0;
+        }
+        if (States.push(route.dataset, heldPush)
+                .filter(push -> push.getHeld() && States.running(push))
+                .isEmpty()) {
+            throw new TarnException(
+                    ErrorCode.NOT_FOUND,
+                    route.dataset.getSpec().getName() + " has no held push "
+                            + HexFormat.of().toHexDigits(heldPush));
+        }
+        return States.previewNumber(heldPush);
+    }
+
+    private long versionFor(long named) {
+        return heldVersion != 0 ? heldVersion : Math.max(named, batch.versionFloor);
+    }
+
+    ReadLimit limit() {
+        return limit;
+    }
+
+    boolean isSingleValue() {
+        return batch.keys.length == 1 && request.view() == null && heldVersion == 0;
+    }
+
+    /** Whether its answer would suit the other in every way, and come in time. Both read a single value. */
+    boolean canAnswer(BatchGet later) {
+        return route == later.route
+                && deadlineMs <= later.deadlineMs
+                && read.version() >= later.read.version()
+                && batch.versionFloor >= later.batch.versionFloor
+                && batch.minPositions[0] >= later.batch.minPositions[0]
+                && Arrays.equals(batch.keys[0], later.batch.keys[0]);
+    }
+
+    /** For a read that is complete. */
+    Answers finish(Router router) {
+        Answers answers = read.answers;
+        if (fellBack() || batch.keys.length == 0) {
+            // No server's lag says for how long a newer version has been current.
+            answers.freshAsOfMs = Math.min(answers.freshAsOfMs, router.currentAsOfMs(route, read.version()));
+        }
+        if (cache != null) {
+            cache.count(read.hits);
+        }
+        return answers;
     }
 
     VersionRead read() {
@@ -73,8 +131,8 @@ final class BatchGet {
         return route;
     }
 
-    boolean fellBack() {
-        return read.version < newestVersion;
+    private boolean fellBack() {
+        return read.version() < newestVersion;
     }
 
     long startMs() {
@@ -91,23 +149,22 @@ final class BatchGet {
         return metDeadServer || (resumeAtMs != NEVER && !backingOff);
     }
 
-    void reroute(Route latest) {
-        route = latest;
-        read.startOver();
-    }
-
     /** The parts to send now. Throws when the request has failed. */
-    List<Part> next(long nowMs) {
+    List<Part> next(Route latest, long nowMs) {
+        if (latest != route) {
+            route = latest;
+            read.startOver();
+        }
         startMs = Math.min(startMs, nowMs);
         if (nowMs >= deadlineMs) {
             throw timeout();
         }
         if (nowMs >= resumeAtMs) {
-            resume();
+            resume(nowMs);
         }
         List<Part> parts = plan(nowMs);
         while (read.isStuckOnVersion() && mayFallBack()) {
-            moveTo(route.fallbackFrom(read.version));
+            moveTo(route.fallbackFrom(read.version()), nowMs);
             parts = plan(nowMs);
         }
         if (read.isStuck()) {
@@ -117,7 +174,7 @@ final class BatchGet {
     }
 
     private boolean mayFallBack() {
-        return route.fallbackFrom(read.version) >= Math.max(0, batch.versionFloor);
+        return heldVersion == 0 && route.fallbackFrom(read.version()) >= batch.versionFloor;
     }
 
     /** Plans again for keys that went to a server that is down, since those don't wait. */
@@ -142,7 +199,7 @@ final class BatchGet {
     }
 
     void onReply(VersionRead origin, Part part, GetReply reply, long nowMs) {
-        if (part.sentMs - reply.lagMs() > startMs && lacksTheSession(reply)) {
+        if (part.sentMs - reply.lagMs() > startMs && heldVersion == 0 && lacksTheSession(reply)) {
             throw new TarnException(
                     ErrorCode.SESSION_AHEAD,
                     "The session claims a write or version that "
@@ -150,36 +207,44 @@ final class BatchGet {
                             + " doesn't have: its token is forged, or the log has lost data. Start a new session");
         }
         if (part.replica.remote()) {
-            distanceMs = Math.max(distanceMs, part.peer().pace.quickestMs());
+            distanceMs = Math.max(distanceMs, part.peer().latency.quickestMs());
         }
-        if (reply.lagMs() > BAD_LAG_MS || isCatchingUp(reply)) {
-            part.peer().lagsUntil(nowMs + SHUN_MS);
+        if (reply.lagMs() > BAD_LAG_MS || has(reply, Outcome.NOT_SERVING)) {
+            part.peer().suspect(Health.STALE, nowMs);
         }
-        if (reply.currentVersion() > newestVersion) {
+        if (heldVersion == 0 && reply.currentVersion() > newestVersion && callsForItsVersion(part, reply, nowMs)) {
             newestVersion = reply.currentVersion();
-            if (!part.replica.remote()) {
-                // What one read has seen abroad must not send the client's other reads there too.
-                route.newestVersion.accumulateAndGet(newestVersion, Math::max);
-            }
             sessionAhead |= isSessionAhead();
-            moveTo(newestVersion);
+            moveTo(newestVersion, nowMs);
         } else if (origin == read
-                && reply.currentVersion() < read.version
+                && reply.currentVersion() < read.version()
                 && deadlineMs - nowMs < HURRY_MS
                 && mayFallBack()) {
-            moveTo(route.fallbackFrom(read.version));
+            moveTo(route.fallbackFrom(read.version()), nowMs);
         } else if (origin == read && reply.lagMs() > BAD_LAG_MS && mayFindFresher(part, nowMs)) {
             read.release(part);
         } else if (origin == read) {
             read.accept(part, reply);
-            Limits.check("The size in bytes of a batch-get's values", read.valueBytes, Limits.REQUEST_BYTES);
         }
+    }
+
+    /** For a reply that shows a newer version. While the client puts off naming that, the older one will usually do. */
+    private boolean callsForItsVersion(Part part, GetReply reply, long nowMs) {
+        VersionChoice versions = route.versions;
+        if (!part.replica.remote()) {
+            // What one read has seen abroad must not send the client's other reads there too.
+            versions.learn(reply.currentVersion(), nowMs);
+        }
+        return reply.currentVersion() <= versions.named(nowMs)
+                || reply.currentVersion() > versions.newest()
+                || reply.lagMs() > BAD_LAG_MS
+                || has(reply, Outcome.NO_VERSION);
     }
 
     /** A slow replica is worth a wait, but only a short one: a stale answer is better than none. */
     private boolean mayFindFresher(Part part, long nowMs) {
         return nowMs - startMs < Math.min(STALL_MS, (deadlineMs - startMs) / 2)
-                && read.mayHaveFreshNeighbour(part, route, nowMs);
+                && read.mayHaveFreshNeighbour(part, route);
     }
 
     /** From a server that has all that was saved before the read began, this proves that waiting won't help. */
@@ -188,9 +253,9 @@ final class BatchGet {
         return reply.outcomes().length > 0 && Arrays.stream(reply.outcomes()).allMatch(lacking::equals);
     }
 
-    private static boolean isCatchingUp(GetReply reply) {
+    private static boolean has(GetReply reply, Outcome wanted) {
         for (Outcome outcome : reply.outcomes()) {
-            if (outcome == Outcome.NOT_SERVING) {
+            if (outcome == wanted) {
                 return true;
             }
         }
@@ -203,21 +268,21 @@ final class BatchGet {
         switch (failure.code()) {
             case INVALID, TOO_LARGE, UNAUTHENTICATED, FORBIDDEN -> throw failure;
             case OVERLOADED -> {
-                part.peer().shunUntil(nowMs + SHUN_OVERLOADED_MS);
+                part.peer().suspect(Health.SLOW, nowMs);
                 if (origin == read && !part.released) {
                     backOff(failure, nowMs);
                 }
             }
             case UNAVAILABLE, NOT_FOUND -> {}
-            default -> part.peer().shunUntil(nowMs + SHUN_MS);
+            default -> part.peer().suspect(Health.STALE, nowMs);
         }
         origin.release(part);
     }
 
     /** A retry after shedding waits, and is paid for. It starts over, so that it stays in the region. */
     private void backOff(TarnException overloaded, long nowMs) {
-        if (!admission.retries.afterShedding.spend()) {
-            admission.onRefusedByServers(nowMs);
+        if (!limit.retries.mayRetry()) {
+            limit.onRefusedByServers(nowMs);
             throw overloaded;
         }
         backingOff = true;
@@ -235,17 +300,17 @@ final class BatchGet {
     private void onOverdue(Part part, long nowMs) {
         Peer peer = part.peer();
         long ageMs = nowMs - part.sentMs;
-        if (ageMs < STALL_MS && peer.pace.isLikeLatest(ageMs)) {
+        if (ageMs < STALL_MS && peer.latency.isLikeLatest(ageMs)) {
             part.waitOn(nowMs);
             return;
         }
         long silenceMs = peer.silenceMs(part.sentMs, nowMs);
-        boolean silent = silenceMs >= Math.min(ageMs, peer.pace.patienceMs());
-        boolean dead = silenceMs >= peer.pace.patienceMs() + SILENCE_MS;
+        boolean silent = silenceMs >= Math.min(ageMs, peer.latency.patienceMs());
+        boolean dead = silenceMs >= peer.latency.patienceMs() + SILENCE_MS;
         metDeadServer |= dead;
-        peer.suspect(dead ? Penalty.DOWN : silent ? Penalty.SILENT : Penalty.SLOW, nowMs);
+        peer.suspect(dead ? Health.DOWN : silent ? Health.SILENT : Health.SLOW, nowMs);
         if (silent && part.replica.remote()) {
-            unreached.add(peer.pace);
+            unreached.add(peer.latency);
         }
         // Failing over is always allowed; only a hedge needs the budget.
         if (ageMs >= STALL_MS || (read.canHedge(part, route) && (dead || mayHedge(silent)))) {
@@ -258,7 +323,7 @@ final class BatchGet {
 
     /** While reads wait for their turn, a server that is merely slow is no slower than the others. */
     private boolean mayHedge(boolean silent) {
-        return (silent || !admission.isCrowded()) && admission.retries.hedges.spend();
+        return (silent || !limit.isCrowded()) && limit.retries.mayHedge();
     }
 
     private void pause(long nowMs) {
@@ -268,25 +333,25 @@ final class BatchGet {
         }
     }
 
-    private void resume() {
+    private void resume(long nowMs) {
         sessionAhead |= isSessionAhead();
         resumeAtMs = NEVER;
         backingOff = false;
         unreached.clear();
-        newestVersion = batch.versionFor(Math.max(newestVersion, route.newestVersion.get()));
+        newestVersion = versionFor(Math.max(newestVersion, route.versions.named(nowMs)));
         if (fellBack()) {
-            moveTo(newestVersion);
+            moveTo(newestVersion, nowMs);
         } else {
             read.startOver();
         }
     }
 
-    private void moveTo(long version) {
-        read = new VersionRead(version, batch.partitions);
+    private void moveTo(long version, long nowMs) {
+        read = new VersionRead(version, batch, cache, nowMs);
     }
 
     private boolean isSessionAhead() {
-        return read.sawBehind() || (read.sawNoVersion() && read.version > 0 && read.version == batch.versionFloor);
+        return read.sawBehind() || (read.sawNoVersion() && read.version() > 0 && read.version() == batch.versionFloor);
     }
 
     private TarnException timeout() {

@@ -1,67 +1,57 @@
 package dev.tarn.client;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tarn.protocol.get.HeldValue;
 import dev.tarn.protocol.get.View;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One key of some {@link Answers}. It shares no array with a caller. */
-final class CacheEntry implements HeldValue {
+/** One key's answer at one version and position. No caller ever gets to change its bytes. */
+final class CacheEntry {
     /** The objects around a key's and a value's bytes, and its slots. */
-    private static final int OVERHEAD_BYTES = 160;
+    private static final int OVERHEAD_BYTES = 140;
 
     final long datasetId;
     final @Nullable View view;
-    /** The key's {@code KeyHash}. */
-    final long hash;
-
-    final byte[] key;
     final long version;
-    final byte @Nullable [] value;
-    /** The replica that answered had come at least this far in its stream. */
-    final long reached;
+    final long position;
+    final boolean found;
+    final int keyLength;
+    /** In one array, since each further object is a further cache miss. */
+    final byte[] keyAndValue;
 
-    final long freshAsOfMs;
-    private final long position;
+    /** A replica that had come this far in its stream has given or confirmed the answer. */
+    volatile long reached;
 
-    /** How many more passes of the clock's hand it survives. Threads may lose each other's updates. */
-    int credit;
+    volatile long freshAsOfMs;
 
-    CacheEntry(long datasetId, @Nullable View view, long hash, byte[] key, Answers answers, int index, long reached) {
-        byte[] found = answers.values()[index];
+    CacheEntry(long datasetId, @Nullable View view, byte[] key, Answers answers, int index) {
         this.datasetId = datasetId;
         this.view = view;
-        this.hash = hash;
-        this.key = key.clone();
-        version = answers.version();
-        value = found == null ? null : found.clone();
-        position = answers.positions()[index];
-        this.reached = Math.max(position, reached);
-        freshAsOfMs = answers.freshAsOfMs();
+        version = answers.version;
+        position = answers.positions[index];
+        byte[] array = answers.arrays[index];
+        found = array != null;
+        keyLength = key.length;
+        keyAndValue = Arrays.copyOf(key, key.length + answers.lengths[index]);
+        if (array != null) {
+            System.arraycopy(array, answers.starts[index], keyAndValue, key.length, answers.lengths[index]);
+        }
     }
 
-    boolean isOf(long wantedDataset, @Nullable View wantedView, byte[] wantedKey) {
-        return datasetId == wantedDataset && Objects.equals(view, wantedView) && Arrays.equals(key, wantedKey);
+    /** Each of the two is true by itself, so threads that race can only lose a hit. */
+    CacheEntry confirmed(long minPosition, long asOfMs) {
+        reached = Math.max(position, minPosition);
+        freshAsOfMs = asOfMs;
+        return this;
     }
 
-    @Override
-    public long position() {
-        return position;
+    boolean isOf(long wantedDataset, @Nullable View wantedView, byte[] key) {
+        return datasetId == wantedDataset
+                && Objects.equals(view, wantedView)
+                && Arrays.equals(keyAndValue, 0, keyLength, key, 0, key.length);
     }
 
-    @Override
-    public byte[] copy() {
-        return requireNonNull(value).clone();
-    }
-
-    int valueBytes() {
-        return value == null ? 0 : value.length;
-    }
-
-    long bytes() {
-        return (long) OVERHEAD_BYTES + key.length + valueBytes();
+    int bytes() {
+        return OVERHEAD_BYTES + keyAndValue.length;
     }
 }

@@ -12,16 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class CacheTable {
     private static final int BUCKET = 8;
     private static final int MAX_SLOTS = 1 << 26;
-    private static final int MAX_CREDIT = 3;
+    /** A tag's low bits: how many more passes of the hand its entry survives. So the hand touches no entry. */
+    private static final int CREDIT = 3;
 
-    /** A slot's tag is never 0 while it has an entry. */
-    private record Slots(int[] tags, @Nullable CacheEntry[] entries) {
+    private static final int IN_USE = CREDIT + 1;
+
+    /** A slot's tag is 0 while it is free. Only the tags, which are hints, are ever written without the lock. */
+    private record Slots(int[] tags, @Nullable CacheEntry[] entries, int[] bytes) {
         Slots(int size) {
-            this(new int[size], new CacheEntry[size]);
+            this(new int[size], new CacheEntry[size], new int[size]);
         }
 
         int bucketOf(int tag) {
-            return (tag >>> 1) * BUCKET & (tags.length - 1);
+            return tag & -BUCKET & (tags.length - 1);
         }
     }
 
@@ -39,25 +42,42 @@ final class CacheTable {
     @Nullable
     CacheEntry[] find(long datasetId, @Nullable View view, byte[][] keys, long[] hashes) {
         Slots table = slots;
+        int[] tags = table.tags;
         long scope = scopeOf(datasetId, view);
         @Nullable CacheEntry[] found = new CacheEntry[keys.length];
+        int[] matches = new int[keys.length];
         for (int key = 0; key < keys.length; key++) {
             int tag = tagOf(scope, hashes[key]);
             int first = table.bucketOf(tag);
-            int match = first;
-            for (int slot = first + 1; slot < first + BUCKET; slot++) {
-                match = table.tags[slot] == tag ? slot : match;
+            // Without a branch, which would often be guessed wrong and so hold up the next key's load.
+            int bits = 0;
+            for (int i = 0; i < BUCKET; i++) {
+                bits |= (((tags[first + i] ^ tag) >>> 2) - 1 >>> 31) << i;
             }
-            found[key] = table.tags[match] == tag ? table.entries[match] : null;
+            matches[key] = bits == 0 ? -1 : first + Integer.numberOfTrailingZeros(bits);
         }
-        for (CacheEntry entry : found) {
-            if (entry != null && entry.credit < MAX_CREDIT) {
-                entry.credit++;
+        for (int key = 0; key < keys.length; key++) {
+            int slot = matches[key];
+            if (slot >= 0) {
+                found[key] = table.entries[slot];
+                int tag = tags[slot];
+                if ((tag & CREDIT) != CREDIT) {
+                    tags[slot] = tag + 1;
+                }
             }
+        }
+        // These two loops only have the entries, and then their keys, fetched from memory all at once.
+        for (int key = 0; key < keys.length; key++) {
+            CacheEntry entry = found[key];
+            matches[key] = entry == null ? 0 : entry.keyLength;
         }
         for (int key = 0; key < keys.length; key++) {
             CacheEntry entry = found[key];
-            if (entry != null && !entry.isOf(datasetId, view, keys[key])) {
+            matches[key] = entry == null ? 0 : entry.keyAndValue.length;
+        }
+        for (int key = 0; key < keys.length; key++) {
+            CacheEntry entry = found[key];
+            if (entry != null && (matches[key] < keys[key].length || !entry.isOf(datasetId, view, keys[key]))) {
                 found[key] = null;
             }
         }
@@ -65,77 +85,74 @@ final class CacheTable {
     }
 
     /** One that is larger than the cache is left out. */
-    synchronized void put(CacheEntry entry) {
+    synchronized void put(CacheEntry entry, long hash) {
         if (entry.bytes() > maxBytes) {
             return;
         }
-        if (count >= slots.tags.length / 4 && slots.tags.length < MAX_SLOTS) {
+        if (count >= slots.tags.length / 2 && slots.tags.length < MAX_SLOTS) {
             grow();
         }
-        insert(slots, entry);
+        insert(slots, tagOf(scopeOf(entry.datasetId, entry.view), hash), entry, entry.bytes());
         while (bytes > maxBytes) {
             advanceHand();
         }
     }
 
-    synchronized long bytes() {
-        return bytes;
-    }
-
     /** It takes the slot with its tag, else a free one, else that of its bucket's least used entry. */
-    private void insert(Slots table, CacheEntry entry) {
-        int tag = tagOf(scopeOf(entry.datasetId, entry.view), entry.hash);
+    private void insert(Slots table, int tag, CacheEntry entry, int entryBytes) {
         int first = table.bucketOf(tag);
         int chosen = first;
-        for (int slot = first; slot < first + BUCKET && table.tags[chosen] != tag; slot++) {
-            if (table.tags[slot] == tag || creditAt(table, slot) < creditAt(table, chosen)) {
+        for (int slot = first; slot < first + BUCKET; slot++) {
+            if ((table.tags[slot] | CREDIT) == (tag | CREDIT)) {
+                chosen = slot;
+                tag = table.tags[slot];
+                break;
+            }
+            if ((table.tags[slot] & (IN_USE | CREDIT)) < (table.tags[chosen] & (IN_USE | CREDIT))) {
                 chosen = slot;
             }
         }
-        if (table.tags[chosen] == tag) {
-            entry.credit = creditAt(table, chosen);
-        }
         remove(table, chosen);
         table.entries[chosen] = entry;
+        table.bytes[chosen] = entryBytes;
         table.tags[chosen] = tag;
-        bytes += entry.bytes();
+        bytes += entryBytes;
         count++;
     }
 
     private void advanceHand() {
         Slots table = slots;
         hand = (hand + 1) & (table.tags.length - 1);
-        CacheEntry entry = table.entries[hand];
-        if (entry != null && entry.credit-- <= 0) {
+        int tag = table.tags[hand];
+        if ((tag & CREDIT) == 0) {
             remove(table, hand);
+        } else {
+            table.tags[hand] = tag - 1;
         }
     }
 
     private void remove(Slots table, int slot) {
-        CacheEntry entry = table.entries[slot];
-        if (entry != null) {
-            bytes -= entry.bytes();
+        if (table.bytes[slot] != 0) {
+            bytes -= table.bytes[slot];
             count--;
-            table.tags[slot] = 0;
+            table.bytes[slot] = 0;
             table.entries[slot] = null;
         }
+        table.tags[slot] = 0;
     }
 
     private void grow() {
-        Slots larger = new Slots(2 * slots.tags.length);
+        Slots smaller = slots;
+        Slots larger = new Slots(2 * smaller.tags.length);
         bytes = 0;
         count = 0;
-        for (CacheEntry entry : slots.entries) {
+        for (int slot = 0; slot < smaller.tags.length; slot++) {
+            CacheEntry entry = smaller.entries[slot];
             if (entry != null) {
-                insert(larger, entry);
+                insert(larger, smaller.tags[slot], entry, smaller.bytes[slot]);
             }
         }
         slots = larger;
-    }
-
-    private static int creditAt(Slots table, int slot) {
-        CacheEntry entry = table.entries[slot];
-        return entry == null ? -1 : entry.credit;
     }
 
     private static long scopeOf(long datasetId, @Nullable View view) {
@@ -143,6 +160,6 @@ final class CacheTable {
     }
 
     private static int tagOf(long scope, long hash) {
-        return (int) (((hash ^ scope) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | 1;
+        return ((int) (((hash ^ scope) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & ~CREDIT) | IN_USE;
     }
 }

@@ -55,10 +55,10 @@ final class Codings {
         private final CompletableFuture<Known> result = new CompletableFuture<>();
         private final VersionId id;
         private final Call call;
-        private final Iterator<Route.Replica> unasked;
+        private final Iterator<Replica> unasked;
         private int unfailed;
 
-        Fetch(VersionId id, int partition, Route.Replica[] replicas) {
+        Fetch(VersionId id, int partition, Replica[] replicas) {
             this.id = id;
             call = Call.newBuilder()
                     .setFetchCoding(FetchCoding.newBuilder()
@@ -66,10 +66,8 @@ final class Codings {
                             .setPartition(partition)
                             .setVersion(id.version()))
                     .build();
-            long nowMs = loop.nowMs();
             unasked = Arrays.stream(replicas)
-                    .sorted(Comparator.comparingInt(
-                            replica -> replica.penalty() + replica.peer().penalty(nowMs)))
+                    .sorted(Comparator.comparingInt(Replica::rank))
                     .toList()
                     .iterator();
             unfailed = replicas.length;
@@ -91,7 +89,7 @@ final class Codings {
         }
 
         private void ask(Peer peer) {
-            Loop.Timer late = loop.schedule(peer.pace.patienceMs(), this::askNext);
+            Loop.Timer late = loop.schedule(peer.latency.patienceMs(), this::askNext);
             var unused = transport
                     .call(peer.address, call, CALL_TIMEOUT_MS)
                     .whenCompleteAsync(

@@ -1,12 +1,11 @@
 package dev.tarn.client;
 
-import dev.tarn.client.Route.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares keys out among few servers. Of a key's least penalized replicas it takes the one with the most keys so far,
+ * Shares groups of keys out among few servers. Of a group's best replicas it takes the one with the most keys so far,
  * and only if none has any, the one with the fewest calls in flight.
  */
 final class Cover {
@@ -14,16 +13,16 @@ final class Cover {
     /** Open addressing by peer id, never more than half full. */
     private final @Nullable Part[] table;
 
-    private final int expectedKeys;
+    private final int expectedGroups;
     private final long nowMs;
     private final long deadlineMs;
-    private final List<RegionPace> unreached;
+    private final List<Latency> unreached;
     private final int salt;
 
     /** The salt breaks ties, so that idle replicas take turns. */
-    Cover(int keys, int servers, long nowMs, long deadlineMs, List<RegionPace> unreached, int salt) {
-        table = new Part[4 * Integer.highestOneBit(Math.max(1, Math.min(keys, servers)))];
-        expectedKeys = Math.min(keys, 1 + 8 * keys / Math.max(1, servers));
+    Cover(int groups, int servers, long nowMs, long deadlineMs, List<Latency> unreached, int salt) {
+        table = new Part[4 * Integer.highestOneBit(Math.max(1, Math.min(groups, servers)))];
+        expectedGroups = Math.min(groups, 1 + 8 * groups / Math.max(1, servers));
         this.nowMs = nowMs;
         this.deadlineMs = deadlineMs;
         this.unreached = unreached;
@@ -34,40 +33,39 @@ final class Cover {
         return parts;
     }
 
-    /** Gives the key to one of the replicas whose bit in {@code tried} is clear, and returns its index, or -1. */
-    int assign(int key, Replica[] replicas, long tried) {
+    /** Gives the group to one of the replicas whose bit in {@code tried} is clear, and returns its index, or -1. */
+    int assign(int group, int keys, Replica[] replicas, long tried) {
         int best = -1;
-        int bestPenalty = Integer.MAX_VALUE;
+        int bestRank = Integer.MAX_VALUE;
         long bestAppeal = Long.MIN_VALUE;
-        for (int i = 0; i < replicas.length && replicas[i].penalty() <= bestPenalty; i++) {
-            int penalty = (tried & 1L << i) != 0 ? Integer.MAX_VALUE : penalty(replicas[i]);
-            if (penalty == Integer.MAX_VALUE || penalty > bestPenalty) {
+        for (int i = 0; i < replicas.length && replicas[i].bestRank() <= bestRank; i++) {
+            int rank = (tried & 1L << i) != 0 ? Integer.MAX_VALUE : rank(replicas[i]);
+            if (rank == Integer.MAX_VALUE || rank > bestRank) {
                 continue;
             }
             long appeal = appeal(replicas[i].peer());
-            if (penalty < bestPenalty || appeal > bestAppeal) {
+            if (rank < bestRank || appeal > bestAppeal) {
                 best = i;
-                bestPenalty = penalty;
+                bestRank = rank;
                 bestAppeal = appeal;
             }
         }
         if (best >= 0) {
-            partFor(replicas[best]).add(key);
+            partFor(replicas[best]).add(group, keys);
         }
         return best;
     }
 
-    private int penalty(Replica replica) {
+    private int rank(Replica replica) {
         Peer peer = replica.peer();
-        boolean unreachedRegion = replica.remote() && (unreached.contains(peer.pace) || isTooFar(peer));
-        return replica.penalty() + peer.penalty(nowMs) + (unreachedRegion ? Penalty.UNREACHED_REGION : Penalty.NONE);
+        return replica.rank(replica.remote() && (unreached.contains(peer.latency) || isTooFar(peer)));
     }
 
     private boolean isTooFar(Peer peer) {
-        boolean tooFar = 2 * peer.pace.quickestMs() > deadlineMs - nowMs;
-        if (tooFar && !peer.pace.isMeasured()) {
+        boolean tooFar = 2 * peer.latency.quickestMs() > deadlineMs - nowMs;
+        if (tooFar && !peer.latency.isMeasured()) {
             // Its probes will tell how far it really is.
-            peer.suspect(Penalty.SLOW, nowMs);
+            peer.suspect(Health.SLOW, nowMs);
         }
         return tooFar;
     }
@@ -76,7 +74,7 @@ final class Cover {
     private long appeal(Peer peer) {
         Part part = table[slot(peer)];
         if (part != null) {
-            return part.size;
+            return part.keys;
         }
         int tieBreak = mix(peer.id + mix(salt)) >>> 16;
         return -(((peer.inFlight.get() + 1L) << 16) + tieBreak);
@@ -86,7 +84,7 @@ final class Cover {
         int slot = slot(replica.peer());
         Part part = table[slot];
         if (part == null) {
-            part = new Part(replica, expectedKeys);
+            part = new Part(replica, expectedGroups);
             table[slot] = part;
             parts.add(part);
         }

@@ -96,17 +96,15 @@ final class Handover {
         if (route == null || route.dataset.getId() != place.datasetId()) {
             return;
         }
-        long nowMs = loop.nowMs();
         GetRequest request = new GetRequest(
                 place.datasetId(),
-                route.newestVersion.get(),
+                route.versions.named(loop.nowMs()),
                 new byte[][] {anyKeyOf(place)},
                 new long[] {round.position},
                 REPLICA_WAIT_MS,
                 null);
         Arrays.stream(route.replicas[place.partition()])
-                .min(Comparator.comparingInt(
-                        replica -> replica.penalty() + replica.peer().penalty(nowMs)))
+                .min(Comparator.comparingInt(Replica::rank))
                 .map(replica -> transport.get(replica.peer().address, request, 2L * REPLICA_WAIT_MS))
                 .ifPresent(asked -> {
                     var unused = asked.thenAccept(reply -> {

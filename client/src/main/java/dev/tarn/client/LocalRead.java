@@ -1,8 +1,6 @@
 package dev.tarn.client;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.proto.Dataset;
-import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -18,41 +16,25 @@ public final class LocalRead {
     private final Dataset dataset;
     private final @Nullable View view;
     private final @Nullable Session session;
-    private final Repeats repeats;
-    private final byte[][] keys;
-    private final int[] partitions;
-    private final long[] minPositions;
-    private final long versionFloor;
+    private final Batch batch;
 
-    /**
-     * Throws if a key is past a limit, or the session is another dataset's.
-     *
-     * @param salt secret, so that no list of keys can be made to collide
-     */
-    public LocalRead(Dataset dataset, List<byte[]> keys, @Nullable View view, @Nullable Session session, int salt) {
+    /** Throws if a key is past a limit, or the session is another dataset's. */
+    public LocalRead(Dataset dataset, List<byte[]> keys, @Nullable View view, @Nullable Session session) {
         this.dataset = dataset;
         this.view = view;
         this.session = session;
-        repeats = new Repeats(Hashing.komihash5_0(salt));
-        this.keys = repeats.distinct(keys).toArray(new byte[0][]);
-        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
-        partitions = new int[this.keys.length];
-        for (int key = 0; key < partitions.length; key++) {
-            partitions[key] = placement.partition(this.keys[key]);
-        }
-        minPositions = new long[partitions.length];
-        versionFloor = session == null ? 0 : session.floors(dataset, partitions, minPositions);
+        batch = new Batch(dataset, keys, session);
     }
 
     /** The oldest version that the session allows. */
     public long versionFloor() {
-        return versionFloor;
+        return batch.versionFloor;
     }
 
     /** Asks for at least these positions, by partition, whatever the session has seen. */
     public void require(IntToLongFunction positions) {
-        for (int key = 0; key < partitions.length; key++) {
-            minPositions[key] = Math.max(minPositions[key], positions.applyAsLong(partitions[key]));
+        for (int key = 0; key < batch.keys.length; key++) {
+            batch.minPositions[key] = Math.max(batch.minPositions[key], positions.applyAsLong(batch.partitions[key]));
         }
     }
 
@@ -60,8 +42,8 @@ public final class LocalRead {
         return new GetRequest(
                 dataset.getId(),
                 version,
-                keys,
-                minPositions,
+                batch.keys,
+                batch.minPositions,
                 waitMs,
                 view,
                 true,
@@ -78,22 +60,24 @@ public final class LocalRead {
      * @param codings of the version's base, by partition
      */
     public @Nullable ReadResult<byte[]> result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
-        for (Outcome outcome : reply.outcomes()) {
+        Answers answers = new Answers(version, batch.keys.length);
+        for (int key = 0; key < batch.keys.length; key++) {
+            Outcome outcome = reply.outcomes()[key];
             if (outcome != Outcome.FOUND && outcome != Outcome.ABSENT) {
                 return null;
             }
+            answers.set(key, reply, key);
         }
-        Answers answers = new Answers(version, partitions, reply.values(), reply.positions(), 0);
+        answers.keep(reply);
         int compressed = view == null ? answers.firstCompressed() : -1;
-        Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(partitions[compressed]);
-        boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(view instanceof View.Score);
-        if (namesSchemas && Reader.highestSchemaId(answers, new Codings.Known(coding, 0)) > dataset.getSchemasCount()) {
+        Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(batch.partitions[compressed]);
+        if (Delivery.schemasNeeded(dataset, view, answers, new Codings.Known(coding, 0)) > dataset.getSchemasCount()) {
             return null;
         }
-        List<byte @Nullable []> values = repeats.expand(answers.decoded(coding));
+        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, dataset);
         if (session != null) {
-            session.observe(dataset, version, partitions, reply.positions(), null);
+            session.observe(dataset, version, batch.partitions, answers.positions);
         }
-        return new ReadResult<>(values, version, lagMs, dataset);
+        return values.toArrays();
     }
 }

@@ -1,13 +1,15 @@
 package dev.tarn.client;
 
-import dev.tarn.client.Route.Replica;
 import java.util.Arrays;
 
-/** The keys of a batch-get that go to one server in one call. They are named by their index in the request. */
+/** The {@link PartitionGroups groups} of a batch-get that go to one server in one call. */
 final class Part {
     final Replica replica;
-    int[] keys;
+    int[] groups;
     int size;
+    /** In all its groups. */
+    int keys;
+
     long sentMs;
     /** How long the server may wait to catch up. */
     int waitMs;
@@ -16,9 +18,9 @@ final class Part {
     /** Its keys no longer wait for it, though its answer still counts. */
     boolean released;
 
-    Part(Replica replica, int expectedKeys) {
+    Part(Replica replica, int expectedGroups) {
         this.replica = replica;
-        keys = new int[expectedKeys];
+        groups = new int[expectedGroups];
     }
 
     Peer peer() {
@@ -30,10 +32,11 @@ final class Part {
         dueMs = nowMs + Math.max(1, (nowMs - sentMs) / 2);
     }
 
-    void add(int key) {
-        if (size == keys.length) {
-            keys = Arrays.copyOf(keys, 2 * size);
+    void add(int group, int groupKeys) {
+        if (size == groups.length) {
+            groups = Arrays.copyOf(groups, 2 * size);
         }
-        keys[size++] = key;
+        groups[size++] = group;
+        keys += groupKeys;
     }
 }

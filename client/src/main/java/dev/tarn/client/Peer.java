@@ -3,9 +3,8 @@ package dev.tarn.client;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * What this client has observed of one server. Any thread may report. Trouble raises the suspicion; an answer lowers it
- * to SLOW, and only a probe that is answered in time clears it. A hiccup is no trouble: hedges and the count of calls in
- * flight deal with it, while shunning the server would overload its neighbours.
+ * One server's {@link Health}, as this client sees it. Any thread may report. A hiccup is no trouble: hedges and the count
+ * of calls in flight deal with it, while avoiding the server would overload its neighbours.
  */
 final class Peer {
     private static final long MIN_PROBE_GAP_MS = 20;
@@ -13,32 +12,28 @@ final class Peer {
 
     final int id;
     final String address;
-    final RegionPace pace;
+    /** Of its region, so that it is judged against the servers that could stand in for it. */
+    final Latency latency;
+
     final AtomicInteger inFlight = new AtomicInteger();
 
-    private volatile int suspicion = Penalty.NONE;
+    private volatile Health health = Health.WELL;
     private volatile long heardMs = Long.MIN_VALUE;
     private volatile long busySinceMs;
-    private volatile long shunnedUntilMs = Long.MIN_VALUE;
 
-    private volatile long lagsUntilMs = Long.MIN_VALUE;
     private long probeGapMs = MIN_PROBE_GAP_MS;
     private long nextProbeMs = Long.MIN_VALUE;
     private long relapseBeforeMs = Long.MIN_VALUE;
     private boolean probing;
 
-    Peer(int id, String address, RegionPace pace) {
+    Peer(int id, String address, Latency latency) {
         this.id = id;
         this.address = address;
-        this.pace = pace;
+        this.latency = latency;
     }
 
-    int penalty(long nowMs) {
-        return suspicion + (nowMs < shunnedUntilMs ? Penalty.SHUNNED : Penalty.NONE);
-    }
-
-    boolean down() {
-        return suspicion == Penalty.DOWN;
+    Health health() {
+        return health;
     }
 
     /** For how long it has said nothing while it owed an answer. */
@@ -47,15 +42,15 @@ final class Peer {
     }
 
     void sent(long nowMs) {
-        if (inFlight.get() == 0) {
+        if (inFlight.get() == 0 && busySinceMs != nowMs) {
             busySinceMs = nowMs;
         }
         inFlight.incrementAndGet();
     }
 
     void suspectIfSilent(long nowMs) {
-        if (inFlight.get() > 0 && silenceMs(busySinceMs, nowMs) > pace.hiccupMs()) {
-            suspect(Penalty.SILENT, nowMs);
+        if (inFlight.get() > 0 && silenceMs(busySinceMs, nowMs) > latency.hiccupMs()) {
+            suspect(Health.SILENT, nowMs);
         }
     }
 
@@ -63,38 +58,29 @@ final class Peer {
         if (heardMs != nowMs) {
             heardMs = nowMs;
         }
-        if (suspicion > Penalty.SLOW) {
-            suspicion = Penalty.SLOW;
+        if (health == Health.SILENT || health == Health.DOWN) {
+            health = Health.SLOW;
         }
     }
 
-    /** Prefers other replicas for a while, of a server that answers but not usefully. */
-    void shunUntil(long timeMs) {
-        shunnedUntilMs = timeMs;
-    }
-
-    /** Shuns a server that lags badly or is catching up. */
-    void lagsUntil(long timeMs) {
-        lagsUntilMs = timeMs;
-        shunUntil(timeMs);
-    }
-
-    boolean lags(long nowMs) {
-        return nowMs < lagsUntilMs;
-    }
-
-    /** The level is SLOW, SILENT or DOWN. A server that relapses soon after it was cleared waits longer each time. */
-    synchronized void suspect(int level, long nowMs) {
-        if (suspicion == Penalty.NONE) {
+    /** Only ever makes it worse. A server that relapses soon after it was cleared waits longer each time. */
+    synchronized void suspect(Health observed, long nowMs) {
+        if (health == Health.WELL) {
             probeGapMs = nowMs < relapseBeforeMs ? probeGapMs : MIN_PROBE_GAP_MS;
             putOffProbe(nowMs);
         }
-        suspicion = Math.max(suspicion, level);
+        if (observed == Health.STALE) {
+            // A probe can't tell whether that has passed, and the read that finds out costs a second call.
+            nextProbeMs = nowMs + MAX_PROBE_GAP_MS;
+        }
+        if (observed.compareTo(health) > 0) {
+            health = observed;
+        }
     }
 
     /** Whether to send a probe now. If so, {@link #probed} must follow. */
     boolean startProbe(long nowMs) {
-        if (suspicion == Penalty.NONE) {
+        if (health == Health.WELL) {
             return false;
         }
         synchronized (this) {
@@ -107,25 +93,31 @@ final class Peer {
     synchronized void probed(boolean answered, long sentMs, long nowMs) {
         probing = false;
         if (!answered) {
-            suspicion = Penalty.DOWN;
+            health = Health.DOWN;
             putOffProbe(nowMs);
-        } else if (nowMs - sentMs > pace.patienceMs()) {
+        } else if (health == Health.STALE && nowMs < nextProbeMs) {
+            // It was found stale again while the probe was under way.
+            heard(nowMs);
+        } else if (nowMs - sentMs > latency.patienceMs()) {
             // The first answer after an outage is late, for it includes connecting, perhaps to a new process.
-            if (suspicion == Penalty.DOWN) {
+            if (health == Health.DOWN) {
                 probeGapMs = MIN_PROBE_GAP_MS;
             }
             heard(nowMs);
+            health = Health.SLOW;
             putOffProbe(nowMs);
         } else {
-            suspicion = Penalty.NONE;
-            pace.recordRoundTrip(nowMs - sentMs);
+            health = Health.WELL;
+            latency.recordRoundTrip(nowMs - sentMs);
             relapseBeforeMs = nowMs + MAX_PROBE_GAP_MS;
         }
     }
 
-    /** Forgets what was observed, since it no longer says anything about the server. */
-    synchronized void startAfresh() {
-        suspicion = Penalty.NONE;
+    /** Forgets what was observed. It is the last choice in its region until a probe has opened the connections. */
+    synchronized void enterService() {
+        health = Health.SLOW;
+        probeGapMs = MIN_PROBE_GAP_MS;
+        nextProbeMs = Long.MIN_VALUE;
         relapseBeforeMs = Long.MIN_VALUE;
     }
 

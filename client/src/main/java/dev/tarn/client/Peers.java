@@ -6,8 +6,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,21 +27,21 @@ final class Peers {
 
     private final String region;
     private final Loop loop;
-    private final Transport transport;
+    private final List<Lane> lanes;
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
-    private final Map<String, RegionPace> paces = new HashMap<>();
+    private final Map<String, Latency> latencies = new HashMap<>();
     private Set<String> inService = Set.of();
     private int nextId;
 
-    Peers(String region, Loop loop, Transport transport) {
+    Peers(String region, Loop loop, List<Lane> lanes) {
         this.region = region;
         this.loop = loop;
-        this.transport = transport;
+        this.lanes = lanes;
     }
 
     synchronized Peer of(Server server) {
-        RegionPace pace = paces.computeIfAbsent(server.getRegion(), name -> new RegionPace(name.equals(region)));
-        return byAddress.computeIfAbsent(server.getAddress(), address -> new Peer(nextId++, address, pace));
+        Latency latency = latencies.computeIfAbsent(server.getRegion(), name -> new Latency(name.equals(region)));
+        return byAddress.computeIfAbsent(server.getAddress(), address -> new Peer(nextId++, address, latency));
     }
 
     /** Forgets servers that have left, and starts afresh with those of our region that enter service. */
@@ -57,11 +57,11 @@ final class Peers {
             if (!server.getDrained()) {
                 inService.add(server.getAddress());
                 if (!wasInService.contains(server.getAddress())) {
-                    of(server).startAfresh();
-                    transport.warm(server.getAddress());
+                    of(server).enterService();
                 }
             }
         }
+        loop.execute(this::probeSuspects);
     }
 
     /** Completes once each server of our region has answered a probe or failed to. */
@@ -84,13 +84,16 @@ final class Peers {
         due.forEach(this::probe);
     }
 
+    /** On every lane, since each may have a connection of its own to open. */
     private CompletableFuture<?> probe(Peer peer) {
         long sentMs = loop.nowMs();
-        return transport.get(peer.address, PROBE, PROBE_TIMEOUT_MS).handle((reply, failure) -> {
-            boolean answered = failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE;
-            peer.probed(answered, sentMs, loop.nowMs());
-            return answered;
-        });
+        List<CompletableFuture<Boolean>> answers = lanes.stream()
+                .map(lane -> lane.get(peer.address, PROBE, PROBE_TIMEOUT_MS)
+                        .handle((reply, failure) ->
+                                failure == null || TarnException.from(failure).code() != ErrorCode.UNAVAILABLE))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> peer.probed(answers.stream().allMatch(CompletableFuture::join), sentMs, loop.nowMs()));
     }
 
     private List<Server> localServers(ClusterState state) {

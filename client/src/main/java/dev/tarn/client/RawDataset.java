@@ -30,7 +30,7 @@ public final class RawDataset {
     }
 
     public ValueResult<byte[]> get(byte[] key, ReadOptions options) {
-        return await(getAsync(key, options));
+        return getAll(List.of(key), options).only();
     }
 
     public CompletableFuture<ValueResult<byte[]>> getAsync(byte[] key, ReadOptions options) {
@@ -42,11 +42,26 @@ public final class RawDataset {
     }
 
     public ReadResult<byte[]> getAll(List<byte[]> keys, ReadOptions options) {
-        return await(getAllAsync(keys, options));
+        return reader.readBlocking(name, dataset -> keys, null, options);
     }
 
     public CompletableFuture<ReadResult<byte[]>> getAllAsync(List<byte[]> keys, ReadOptions options) {
         return getAllAsync(dataset -> keys, null, options);
+    }
+
+    /** Like {@link #getAll}, without copying each value to an array of its own. Close the result. */
+    public ValueViews getViews(List<byte[]> keys, ReadOptions options) {
+        return reader.viewsBlocking(name, dataset -> keys, options);
+    }
+
+    public CompletableFuture<ValueViews> getViewsAsync(List<byte[]> keys, ReadOptions options) {
+        return getViewsAsync(dataset -> keys, null, options);
+    }
+
+    /** The parameters are as for {@link #getAllAsync(Function, View, ReadOptions)}. */
+    public CompletableFuture<ValueViews> getViewsAsync(
+            Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return reader.read(name, keys, view, options, Function.identity());
     }
 
     /**

@@ -63,6 +63,10 @@ public final class ReadCache {
         return misses.sum();
     }
 
+    boolean answersAlone() {
+        return maxLagMs > 0;
+    }
+
     void count(int hitKeys, int missedKeys) {
         hits.add(hitKeys);
         misses.add(missedKeys);

@@ -1,6 +1,7 @@
 package dev.tarn.client;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,25 +9,32 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A batch-get.
+ * A batch-get, as its caller asked for it.
  *
- * @param keys no two are equal
- * @param cached set if these keys are only what a cache lacked of the caller's
+ * @param shape gives the values the form that the caller wants
  */
-record ReadRequest(
+record ReadRequest<R>(
         String dataset,
         Function<Dataset, List<byte[]>> keys,
-        Repeats repeats,
         @Nullable View view,
-        @Nullable Session session,
-        long heldPush,
-        @Nullable ReadCache cache,
-        @Nullable CachedRead cached,
+        ReadOptions options,
         long deadlineMs,
-        CompletableFuture<ReadResult<byte[]>> result) {
+        Function<ValueViews, R> shape,
+        CompletableFuture<R> result) {
 
-    /** As the caller asked for it. */
-    ReadRequest whole() {
-        return cached == null ? this : cached.whole;
+    void complete(ValueViews values) {
+        result.complete(shape.apply(values));
+    }
+
+    void fail(Throwable failure) {
+        result.completeExceptionally(TarnException.from(failure));
+    }
+
+    /** Goes on after a step that may fail the request. */
+    void after(CompletableFuture<?> step, Runnable next) {
+        var unused = step.thenRun(next).exceptionally(failure -> {
+            fail(failure);
+            return null;
+        });
     }
 }

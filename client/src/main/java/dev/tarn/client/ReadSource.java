@@ -15,4 +15,24 @@ public interface ReadSource {
      */
     CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options);
+
+    /** The same, with values that need not be copied. The shape gives them the form that the caller wants. */
+    default <R> CompletableFuture<R> read(
+            String dataset,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape) {
+        return read(dataset, keys, view, options).thenApply(result -> shape.apply(ValueViews.of(result)));
+    }
+
+    /** Waits for the result. A source may put the waiting thread to work. */
+    default ReadResult<byte[]> readBlocking(
+            String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return TarnClient.await(read(dataset, keys, view, options));
+    }
+
+    default ValueViews viewsBlocking(String dataset, Function<Dataset, List<byte[]>> keys, ReadOptions options) {
+        return TarnClient.await(read(dataset, keys, null, options, Function.identity()));
+    }
 }

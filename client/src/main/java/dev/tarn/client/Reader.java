@@ -1,269 +1,179 @@
 package dev.tarn.client;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.batch.Coding;
-import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
-import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.records.ValueCodec;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and finishes batch-gets. A read that goes well is sent from its caller's thread and completed on a network
- * thread. It has no timer of its own: one sweep looks at all recent reads, and most have ended by then.
+ * Starts batch-gets. The caller's thread encodes the keys, hashes them and looks them up in the cache. Then one lane owns
+ * the {@link Read} until it ends.
  */
 final class Reader implements ReadSource {
-    private static final long SWEEP_MS = 2;
-
-    final Loop loop;
-    final Transport transport;
     final Router router;
-    final Lifetime lifetime;
+    final Delivery delivery;
 
+    private final Loop loop;
     private final ControlView control;
-    private final Codings codings;
+    private final Lifetime lifetime;
+    private final ReadLane[] lanes;
     private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
-    private final Hasher64 keyHasher;
-    private final Map<String, Admission> admissions = new ConcurrentHashMap<>();
-    private final Queue<RunningGet> unswept = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean sweepScheduled = new AtomicBoolean();
 
-    Reader(Loop loop, Transport transport, ControlView control, Router router, Lifetime lifetime, int salt) {
+    Reader(
+            Loop loop,
+            List<Lane> lanes,
+            ControlView control,
+            Router router,
+            Codings codings,
+            Lifetime lifetime,
+            int salt) {
         this.loop = loop;
-        this.transport = transport;
+        this.lanes = lanes.stream().map(ReadLane::new).toArray(ReadLane[]::new);
         this.control = control;
         this.router = router;
         this.lifetime = lifetime;
-        codings = new Codings(loop, transport);
+        delivery = new Delivery(loop, control, codings, lifetime, this::restart);
         ownCache = ReadCache.confirmed(this);
         salts = new AtomicInteger(salt);
-        keyHasher = Hashing.komihash5_0(salt);
     }
 
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
-        long deadlineMs = loop.nowMs() + options.timeout().toMillis();
-        ReadCache cache = view instanceof View.Score ? null : options.cache();
-        if (cache != null && cache.owner != this) {
-            return CompletableFuture.failedFuture(
-                    new TarnException(ErrorCode.INVALID, "The cache is another client's"));
+        return submit(name, keys, view, options, ValueViews::toArrays, false);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> read(
+            String name,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape) {
+        return submit(name, keys, view, options, shape, false);
+    }
+
+    @Override
+    public ReadResult<byte[]> readBlocking(
+            String name, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return TarnClient.await(submit(name, keys, view, options, ValueViews::toArrays, true));
+    }
+
+    @Override
+    public ValueViews viewsBlocking(String name, Function<Dataset, List<byte[]>> keys, ReadOptions options) {
+        return TarnClient.await(submit(name, keys, null, options, Function.identity(), true));
+    }
+
+    private <R> CompletableFuture<R> submit(
+            String name,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape,
+            boolean blocking) {
+        long nowMs = loop.nowMs();
+        ReadRequest<R> request = new ReadRequest<>(
+                name, keys, view, options, nowMs + options.timeout().toMillis(), shape, new CompletableFuture<>());
+        if (options.cache() != null && options.cache().owner != this) {
+            request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
+        } else if (blocking && isOnALane()) {
+            request.fail(new TarnException(
+                    ErrorCode.INVALID,
+                    "A blocking read can't be made in what is chained to another read. Use its Async form"));
+        } else {
+            start(request, nowMs, false, blocking);
         }
-        Repeats repeats = new Repeats(keyHasher);
-        ReadRequest request = new ReadRequest(
-                name,
-                keys.andThen(repeats::distinct),
-                repeats,
-                view,
-                options.session(),
-                options.heldPush(),
-                cache,
-                null,
-                deadlineMs,
-                new CompletableFuture<>());
-        start(request, false);
         return request.result();
     }
 
+    private boolean isOnALane() {
+        for (ReadLane lane : lanes) {
+            if (lane.lane.isCurrent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void restart(ReadRequest<?> request) {
+        start(request, loop.nowMs(), false, false);
+    }
+
     /** A request that doesn't fit our state may fit a newer one, so it is refused only once we have synced. */
-    void start(ReadRequest request, boolean synced) {
-        start(request.whole(), synced, !lifetime.closed());
-    }
-
-    private void start(ReadRequest request, boolean synced, boolean mayHitCache) {
-        RunningGet get;
+    private void start(ReadRequest<?> request, long nowMs, boolean synced, boolean blocking) {
+        BatchGet get;
         try {
-            Route route = route(request.dataset());
-            ReadCache cache = request.cache();
-            CachedRead cached = cache == null ? null : new CachedRead(cache, request, route, loop.nowMs(), mayHitCache);
-            if (cached != null && !cached.needsServers()) {
-                decode(cached.rest(), route, cached.answers());
-                return;
-            }
-            get = new RunningGet(this, cached == null ? request : cached.rest(), route, salts.getAndIncrement());
+            get = prepare(request, nowMs);
         } catch (RuntimeException e) {
-            TarnException refusal = TarnException.from(e);
-            if (!synced && (refusal.code() == ErrorCode.NOT_FOUND || refusal.code() == ErrorCode.INVALID)) {
-                then(control.sync(remainingMs(request)), request, () -> start(request, true));
+            ErrorCode code = TarnException.from(e).code();
+            if (!synced && (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID)) {
+                request.after(
+                        control.sync(request.deadlineMs() - nowMs), () -> start(request, loop.nowMs(), true, false));
             } else {
-                request.result().completeExceptionally(refusal);
+                request.fail(e);
             }
             return;
         }
-        get.start(loop.nowMs());
-    }
-
-    @Nullable
-    ReadCache cacheFor(ReadRequest request) {
-        ReadCache named = request.whole().cache();
-        return named == null ? ownCache : named;
-    }
-
-    Admission admissionOf(String dataset) {
-        Admission known = admissions.get(dataset);
-        return known != null ? known : admissions.computeIfAbsent(dataset, unused -> new Admission(loop));
-    }
-
-    /** Has the next sweep look at a read that has just been sent. */
-    void watch(RunningGet get) {
-        unswept.add(get);
-        if (!sweepScheduled.get() && sweepScheduled.compareAndSet(false, true)) {
-            loop.schedule(SWEEP_MS, this::sweep);
+        if (get.read().complete()) {
+            delivery.deliver(request, get.route(), get.batch, get.finish(router));
+            return;
         }
+        ReadLane lane = chooseLane(blocking);
+        lane.start(new Read(this, lane, request, get), blocking);
         if (lifetime.closed()) {
-            sweep();
+            request.fail(Lifetime.closedError());
         }
     }
 
-    private Route route(String name) {
-        Route route = router.find(name);
+    private BatchGet prepare(ReadRequest<?> request, long nowMs) {
+        if (lifetime.closed()) {
+            throw Lifetime.closedError();
+        }
+        Route route = router.find(request.dataset());
         if (route == null) {
-            throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + name);
+            throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + request.dataset());
         }
-        return route;
+        Batch batch = new Batch(
+                route.dataset,
+                request.keys().apply(route.dataset),
+                request.options().session());
+        ReadCache cache = cacheFor(request);
+        CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view());
+        return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
     }
 
-    /** Takes only the reads that are there now, so that a stream of new ones can't hold the loop. */
-    void sweep() {
-        sweepScheduled.set(false);
-        for (int left = unswept.size(); left > 0; left--) {
-            RunningGet get = unswept.poll();
-            if (get != null) {
-                get.onSweep();
-            }
-        }
-    }
-
-    /** @param mayBeOutdated whether the servers' lag leaves out that a newer version may be current */
-    void finish(ReadRequest request, Route route, Batch batch, VersionRead read, boolean mayBeOutdated) {
-        long freshAsOfMs = mayBeOutdated
-                ? Math.min(read.freshAsOfMs, router.currentAsOfMs(route, read.version))
-                : read.freshAsOfMs;
-        Answers fetched = new Answers(read.version, batch.partitions, read.values, read.positions, freshAsOfMs);
-        CachedRead cached = request.cached();
-        if (cached == null && batch.held != null) {
-            batch.held.update(fetched);
-        }
-        if (cached != null && !cached.agreesWith(fetched)) {
-            start(cached.whole, false, false);
-            return;
-        }
-        try {
-            decode(request, route, cached == null ? fetched : cached.merge(fetched));
-        } catch (TarnException e) {
-            request.result().completeExceptionally(e);
-        }
-    }
-
-    /** Finds out how the version is coded, if any value depends on it. A server decodes what it makes a view of. */
-    private void decode(ReadRequest request, Route route, Answers answers) {
-        int compressed = request.view() == null ? answers.firstCompressed() : -1;
-        if (compressed < 0) {
-            awaitSchemas(request, route.dataset, answers, Codings.UNASKED);
-            return;
-        }
-        CompletableFuture<Codings.Known> known = codings.of(route, answers.version(), answers.partitions()[compressed]);
-        if (!known.isDone()) {
-            failAtDeadline(request);
-        }
-        then(known.exceptionally(failure -> null), request, () -> {
-            if (!known.isCompletedExceptionally()) {
-                awaitSchemas(request, route.dataset, answers, known.join());
-            } else if (!request.result().isDone()) {
-                // The version is gone, or its replicas are.
-                start(request, false);
-            }
-        });
-    }
-
-    private void failAtDeadline(ReadRequest request) {
-        Loop.Timer timer = loop.schedule(
-                Math.max(0, remainingMs(request)),
-                () -> request.result()
-                        .completeExceptionally(new TarnException(
-                                ErrorCode.UNAVAILABLE,
-                                "No replica of " + request.dataset() + " gave its dictionary in time")));
-        var unused = lifetime.bound(request.result()).whenComplete((result, failure) -> timer.cancel());
-    }
-
-    private void awaitSchemas(ReadRequest request, Dataset dataset, Answers answers, Codings.Known base) {
-        boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(request.view() instanceof View.Score);
-        int schemas = namesSchemas ? highestSchemaId(answers, base) : 0;
-        if (schemas <= dataset.getSchemasCount()) {
-            complete(request, dataset, answers, base.coding());
-            return;
-        }
-        Function<ClusterState, Dataset> ours =
-                state -> States.requireDataset(state, request.dataset(), dataset.getId());
-        then(
-                control.await(state -> ours.apply(state).getSchemasCount() >= schemas, remainingMs(request)),
-                request,
-                () -> complete(request, ours.apply(control.state()), answers, base.coding()));
-    }
-
-    static int highestSchemaId(Answers answers, Codings.Known base) {
-        boolean compressed = base.coding().dictionary().isPresent();
-        int highest = compressed ? base.schemas() : 0;
-        for (int key = 0; key < answers.values().length; key++) {
-            byte[] value = answers.values()[key];
-            if (value != null && value.length > 0 && !(compressed && answers.mayBeCompressed(key))) {
-                // Ids below 128 take one byte.
-                highest = Math.max(highest, value[0] >= 0 ? value[0] : ValueCodec.schemaId(ByteBuffer.wrap(value)));
-            }
-        }
-        return highest;
-    }
-
-    private void complete(ReadRequest request, Dataset dataset, Answers answers, Coding coding) {
-        List<byte @Nullable []> values;
-        try {
-            values = request.repeats().expand(answers.decoded(coding));
-            Session session = request.session();
-            CachedRead cached = request.cached();
-            if (session != null) {
-                // Throws if another dataset has taken the session meanwhile.
-                session.observe(
-                        dataset,
-                        answers.version(),
-                        answers.partitions(),
-                        answers.positions(),
-                        cached == null ? null : cached.hashes);
-            }
-        } catch (TarnException e) {
-            request.result().completeExceptionally(e);
-            return;
-        }
-        // One more for the clock's rounding.
-        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs());
-        request.result().complete(new ReadResult<>(values, Math.max(0, answers.version()), lagMs, dataset));
-    }
-
-    private long remainingMs(ReadRequest request) {
-        return request.deadlineMs() - loop.nowMs();
-    }
-
-    private static void then(CompletableFuture<?> step, ReadRequest request, Runnable next) {
-        var unused = step.thenRun(next).exceptionally(failure -> {
-            request.result().completeExceptionally(TarnException.from(failure));
+    private @Nullable ReadCache cacheFor(ReadRequest<?> request) {
+        if (request.view() instanceof View.Score || request.options().heldPush() != 0) {
             return null;
-        });
+        }
+        ReadCache named = request.options().cache();
+        return named != null || request.view() != null ? named : ownCache;
+    }
+
+    /** A thread keeps to one lane while that keeps up, so that its reads share messages. One that blocks looks for an idle lane. */
+    private ReadLane chooseLane(boolean blocking) {
+        int usual = (int) (Thread.currentThread().getId() % lanes.length);
+        for (int i = 0; lanes.length > 1 && i < lanes.length; i++) {
+            ReadLane lane = lanes[(usual + i) % lanes.length];
+            if (blocking ? lane.isIdle() : !lane.lane.isBehind()) {
+                return lane;
+            }
+        }
+        return lanes[usual];
+    }
+
+    /** Call it once the lifetime has ended. */
+    void close() {
+        for (ReadLane lane : lanes) {
+            lane.failAll();
+        }
     }
 }

@@ -78,18 +78,20 @@ public final class RecordDataset {
     }
 
     public ReadResult<GenericRecord> getAll(List<?> keys, ReadOptions options) {
-        return await(getAllAsync(keys, options));
+        return records(reader.readBlocking(name, encoder(keys, view), view, options));
     }
 
     /** Each record is decoded when it is first taken from the result. */
     public CompletableFuture<ReadResult<GenericRecord>> getAllAsync(List<?> keys, ReadOptions options) {
-        return read(keys, view, options).thenApply(raw -> {
-            ValueReader records = decoding.apply(codec(raw.dataset()).values());
-            return raw.withValues(new LazyValues<>(raw.values().size(), key -> {
-                byte[] value = raw.values().get(key);
-                return value == null ? null : records.toRecord(value);
-            }));
-        });
+        return read(keys, view, options).thenApply(this::records);
+    }
+
+    private ReadResult<GenericRecord> records(ReadResult<byte[]> raw) {
+        ValueReader records = decoding.apply(codec(raw.dataset()).values());
+        return raw.withValues(new LazyValues<>(raw.values().size(), key -> {
+            byte[] value = raw.values().get(key);
+            return value == null ? null : records.toRecord(value);
+        }));
     }
 
     /** Reads one vector field of each key into a single array of floats. Servers send only that field. */
@@ -122,8 +124,12 @@ public final class RecordDataset {
     }
 
     private CompletableFuture<ReadResult<byte[]>> read(List<?> keys, @Nullable View wanted, ReadOptions options) {
+        return reader.read(name, encoder(keys, wanted), wanted, options);
+    }
+
+    private Function<Dataset, List<byte[]>> encoder(List<?> keys, @Nullable View wanted) {
         List<?> copy = new ArrayList<>(keys);
-        return reader.read(name, dataset -> encode(copy, wanted, codec(dataset)), wanted, options);
+        return dataset -> encode(copy, wanted, codec(dataset));
     }
 
     private static List<byte[]> encode(List<?> keys, @Nullable View wanted, DatasetCodec codec) {

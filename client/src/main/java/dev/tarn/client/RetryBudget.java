@@ -3,38 +3,32 @@ package dev.tarn.client;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Holds hedges to a tenth of the calls sent, and retries after shedding to another tenth. Each has a reserve for bursts.
- * They are apart because a stall spends every hedge, just before the burst that follows it is shed.
+ * Holds hedges and retries after shedding to a tenth of the calls sent, with a reserve for bursts. Hedges may spend only the
+ * top of it: a stall would use up all that they can get, just before the burst that follows it is shed. Thread-safe.
  */
 final class RetryBudget {
     private static final long CALLS_PER_RETRY = 10;
+    private static final long RESERVE = 500 * CALLS_PER_RETRY;
+    private static final long KEPT_FROM_HEDGES = 400 * CALLS_PER_RETRY;
 
-    final Account hedges = new Account(100);
-    final Account afterShedding = new Account(400);
+    private final AtomicLong balance = new AtomicLong(RESERVE);
 
     void earn(int calls) {
-        hedges.earn(calls);
-        afterShedding.earn(calls);
+        if (balance.get() < RESERVE) {
+            balance.addAndGet(calls);
+        }
     }
 
-    static final class Account {
-        private final long capacity;
-        private final AtomicLong balance;
+    boolean mayHedge() {
+        return spend(KEPT_FROM_HEDGES);
+    }
 
-        private Account(long reserve) {
-            capacity = reserve * CALLS_PER_RETRY;
-            balance = new AtomicLong(capacity);
-        }
+    boolean mayRetry() {
+        return spend(0);
+    }
 
-        private void earn(int calls) {
-            if (balance.get() < capacity) {
-                balance.addAndGet(calls);
-            }
-        }
-
-        boolean spend() {
-            return balance.getAndUpdate(left -> left >= CALLS_PER_RETRY ? left - CALLS_PER_RETRY : left)
-                    >= CALLS_PER_RETRY;
-        }
+    private boolean spend(long kept) {
+        long needed = kept + CALLS_PER_RETRY;
+        return balance.getAndUpdate(left -> left >= needed ? left - CALLS_PER_RETRY : left) >= needed;
     }
 }

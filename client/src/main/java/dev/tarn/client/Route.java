@@ -4,33 +4,38 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Where one dataset's partitions can be read, worked out once for each change of the control state. */
 final class Route {
     /** A read marks the replicas that it has tried in the bits of a long. */
     static final int MAX_REPLICAS = Long.SIZE;
 
-    /** The penalty is what the control state says against it. */
-    record Replica(Peer peer, int penalty, boolean remote) {}
-
     final Dataset dataset;
-    /** By partition, lowest penalty first. */
+    /** By partition, best first. */
     final Replica[][] replicas;
 
     /** No fewer than the servers that have a replica. */
     final int servers;
     /** For older versions: the last time at which each is known to have been current. */
     final Map<Long, Long> currentAsOfMs;
-    /** Replies from our own region can show a version before the control state does. */
-    final AtomicLong newestVersion;
 
-    Route(Dataset dataset, Replica[][] replicas, int servers, Map<Long, Long> currentAsOfMs) {
+    // These two outlast the route, for as long as the dataset does.
+    final VersionChoice versions;
+    final ReadLimit limit;
+
+    Route(
+            Dataset dataset,
+            Replica[][] replicas,
+            int servers,
+            Map<Long, Long> currentAsOfMs,
+            VersionChoice versions,
+            ReadLimit limit) {
         this.dataset = dataset;
         this.replicas = replicas;
         this.servers = servers;
         this.currentAsOfMs = currentAsOfMs;
-        newestVersion = new AtomicLong(States.currentVersion(dataset).getNumber());
+        this.versions = versions;
+        this.limit = limit;
     }
 
     /**

@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.client.Route.Replica;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Server;
@@ -8,6 +7,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,16 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Route} for each dataset that has been read. Looking one up takes no lock. */
 final class Router {
-    private static final Comparator<Replica> BY_PENALTY = Comparator.comparingInt(Replica::penalty);
+    private static final Comparator<Replica> BEST_FIRST = Comparator.comparingInt(Replica::bestRank);
 
     private final String region;
+    private final Loop loop;
     private final Peers peers;
     private final StateFollower follower;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private volatile ClusterState state = ClusterState.getDefaultInstance();
     private volatile long freshAsOfMs = Freshness.NEVER;
 
-    Router(String region, Peers peers, StateFollower follower) {
+    Router(String region, Loop loop, Peers peers, StateFollower follower) {
+        this.loop = loop;
         this.follower = follower;
         this.region = region;
         this.peers = peers;
@@ -52,7 +54,7 @@ final class Router {
 
     private synchronized @Nullable Route open(String name) {
         Dataset dataset = served(state, name);
-        return dataset == null ? null : routes.computeIfAbsent(name, unused -> build(state, dataset, Map.of(), null));
+        return dataset == null ? null : routes.computeIfAbsent(name, unused -> build(state, dataset, null, null));
     }
 
     /** The last time at which the route's version is known to have been current, or Freshness.NEVER. */
@@ -83,9 +85,9 @@ final class Router {
                 routes.remove(name);
             } else if (serversChanged
                     || !Placements.servingRegions(next, dataset).equals(Placements.servingRegions(previous, dataset))) {
-                routes.put(name, build(next, dataset, history(route, dataset), null));
+                routes.put(name, build(next, dataset, route, null));
             } else if (!dataset.equals(route.dataset)) {
-                routes.put(name, build(next, dataset, history(route, dataset), route));
+                routes.put(name, build(next, dataset, route, route));
             }
         }
         freshAsOfMs = nextFreshAsOfMs;
@@ -105,9 +107,10 @@ final class Router {
     /**
      * Reads wait for this, so it is kept short even for thousands of partitions.
      *
+     * @param before the route that it replaces
      * @param reusable a route that is still right where the placement hasn't changed
      */
-    private Route build(ClusterState state, Dataset dataset, Map<Long, Long> history, @Nullable Route reusable) {
+    private Route build(ClusterState state, Dataset dataset, @Nullable Route before, @Nullable Route reusable) {
         List<String> serving = Placements.servingRegions(state, dataset);
         List<String> regions =
                 dataset.getPlacementsMap().keySet().stream().sorted().toList();
@@ -131,12 +134,32 @@ final class Router {
                     }
                 }
             }
-            line.sort(BY_PENALTY);
+            line.sort(BEST_FIRST);
             replicas[partition] =
                     line.subList(0, Math.min(line.size(), Route.MAX_REPLICAS)).toArray(new Replica[0]);
         }
         int atMost = byServer.size() + (reusable == null ? 0 : reusable.servers);
-        return new Route(dataset, replicas, Math.min(atMost, state.getServersCount()), history);
+        return new Route(
+                dataset,
+                replicas,
+                Math.min(atMost, state.getServersCount()),
+                before == null ? Map.of() : history(before, dataset),
+                versions(before, dataset),
+                before == null ? new ReadLimit(loop) : before.limit);
+    }
+
+    private VersionChoice versions(@Nullable Route before, Dataset dataset) {
+        long current = States.currentVersion(dataset).getNumber();
+        if (before == null || current < States.currentVersion(before.dataset).getNumber()) {
+            return new VersionChoice(current);
+        }
+        VersionChoice versions = before.versions;
+        versions.learn(current, loop.nowMs());
+        long named = versions.named(loop.nowMs());
+        if (named < current && States.version(dataset, named).isEmpty()) {
+            versions.nameNewest();
+        }
+        return versions;
     }
 
     private static boolean samePlaces(Dataset before, Dataset after, List<String> regions, int partition) {
@@ -151,9 +174,6 @@ final class Router {
     private Replica replica(Server server, List<String> servingRegions) {
         boolean remote = !server.getRegion().equals(region);
         boolean avoided = server.getDrained() || !servingRegions.contains(server.getRegion());
-        int penalty = (remote ? Penalty.REMOTE : Penalty.NONE)
-                + (avoided ? Penalty.AVOIDED : Penalty.NONE)
-                + (server.getUp() ? Penalty.NONE : Penalty.DOWN);
-        return new Replica(peers.of(server), penalty, remote);
+        return new Replica(peers.of(server), server.getUp(), avoided, remote);
     }
 }

@@ -4,7 +4,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -17,9 +16,6 @@ public final class Session {
     private long versionFloor;
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
-
-    /** Kept from a read through a cache until the next token. Losing it only costs hits. */
-    private @Nullable KeyFloors keyFloors;
 
     public Session() {
         this(new SessionToken(0, 0, new long[0]), true);
@@ -47,8 +43,6 @@ public final class Session {
 
     /** A URL-safe string for {@link #fromToken}. */
     public synchronized String token() {
-        // Its holder may see any key up to these positions, and hand back the very same token.
-        keyFloors = null;
         return new SessionToken(datasetId, versionFloor, positions).encode();
     }
 
@@ -70,36 +64,17 @@ public final class Session {
         return versionFloor;
     }
 
-    /** Fills in what a cache's entry for each key must reflect, which is often less than {@link #floors} says. */
-    synchronized void keyFloors(int[] partitions, long[] keyHashes, long[] floors) {
-        if (keyFloors == null) {
-            keyFloors = new KeyFloors(positions);
-        }
-        for (int i = 0; i < partitions.length; i++) {
-            floors[i] = keyFloors.of(partitions[i], keyHashes[i]);
-        }
-    }
-
-    /** @param keyHashes if the read knows them */
-    synchronized void observe(
-            Dataset dataset, long version, int[] partitions, long[] seenPositions, long @Nullable [] keyHashes) {
+    synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {
         bind(dataset);
         versionFloor = Math.max(versionFloor, version);
         for (int i = 0; i < partitions.length; i++) {
             positions[partitions[i]] = Math.max(positions[partitions[i]], seenPositions[i]);
-        }
-        if (keyFloors != null) {
-            keyFloors.observe(partitions, seenPositions, keyHashes);
-            keyFloors = keyFloors.isFull() ? null : keyFloors;
         }
     }
 
     /** For a session that is bound. */
     synchronized void observe(int partition, long position) {
         positions[partition] = Math.max(positions[partition], position);
-        if (keyFloors != null) {
-            keyFloors.raise(partition, position);
-        }
     }
 
     /** Ties a new session to the dataset. */

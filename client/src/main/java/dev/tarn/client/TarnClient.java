@@ -2,17 +2,20 @@ package dev.tarn.client;
 
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
+import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.control.StateFollower;
+import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -44,6 +47,7 @@ public final class TarnClient implements AutoCloseable {
             String region,
             Loop loop,
             Transport transport,
+            List<Lane> lanes,
             Log log,
             RandomGenerator random,
             Runnable closeParts) {
@@ -53,13 +57,13 @@ public final class TarnClient implements AutoCloseable {
         this.closeParts = closeParts;
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
-        peers = new Peers(region, loop, transport);
-        Router router = new Router(region, peers, control.follower);
+        peers = new Peers(region, loop, lanes);
+        Router router = new Router(region, loop, peers, control.follower);
         Commands commands = new Commands(control, loop, transport, lifetime, random);
-        reader = new Reader(loop, transport, control, router, lifetime, random.nextInt());
+        reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
                 loop, log, control, commands, new Handover(loop, transport, log, router, lifetime), lifetime);
-        admin = new Admin(control, commands, transport);
+        admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         control.follower.start();
         loop.execute(this::probeSuspects);
@@ -89,8 +93,10 @@ public final class TarnClient implements AutoCloseable {
     private void rehearse(String region) {
         control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
             Function<Transport, RawDataset> over = transport -> {
-                Router router = new Router(region, new Peers(region, loop, transport), control.follower);
-                return new RawDataset(name, new Reader(loop, transport, control, router, lifetime, 0), writer);
+                List<Lane> lanes = List.of(Lane.of(loop, transport));
+                Router router = new Router(region, loop, new Peers(region, loop, lanes), control.follower);
+                Codings codings = new Codings(loop, transport);
+                return new RawDataset(name, new Reader(loop, lanes, control, router, codings, lifetime, 0), writer);
             };
             Rehearsal.run(raw(name), over, Duration.ofMillis(WARM_UP_MS));
         });
@@ -110,20 +116,35 @@ public final class TarnClient implements AutoCloseable {
         if (threads < 1) {
             throw new TarnException(ErrorCode.INVALID, "A client needs at least one network thread");
         }
-        NettyTransport transport = new NettyTransport(cluster, threads);
+        NettyTransport transport = new NettyTransport(cluster, 1);
+        NettyLanes lanes = new NettyLanes(transport, threads);
         Log log = new KafkaLog(cluster, region);
-        return new TarnClient(cluster, region, transport.loop(), transport, log, new SecureRandom(), () -> {
-            try (transport) {
-                log.close();
-            }
-        });
+        return new TarnClient(
+                cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom(), () -> {
+                    try (transport;
+                            lanes) {
+                        log.close();
+                    }
+                });
     }
 
     /** A client on the given parts, such as a simulation's. Closing it closes none of them. */
     public static TarnClient start(
             ClusterConfig cluster, String region, Loop loop, Transport transport, Log log, RandomGenerator random) {
+        return start(cluster, region, loop, transport, List.of(Lane.of(loop, transport)), log, random);
+    }
+
+    /** The same, with lanes of their own for the reads. They must be on the loop's clock. */
+    public static TarnClient start(
+            ClusterConfig cluster,
+            String region,
+            Loop loop,
+            Transport transport,
+            List<Lane> lanes,
+            Log log,
+            RandomGenerator random) {
         checkRegion(cluster, region);
-        return new TarnClient(cluster, region, loop, transport, log, random, () -> {});
+        return new TarnClient(cluster, region, loop, transport, lanes, log, random, () -> {});
     }
 
     private static void checkRegion(ClusterConfig cluster, String region) {
@@ -229,7 +250,7 @@ public final class TarnClient implements AutoCloseable {
     public void close() {
         control.follower.close();
         lifetime.close();
-        reader.sweep();
+        reader.close();
         writer.close();
         closeParts.run();
     }

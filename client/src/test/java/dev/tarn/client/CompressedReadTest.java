@@ -64,6 +64,7 @@ class CompressedReadTest {
     void serversThatFallSilentAfterTheirAnswerCostLittleTime() {
         long startMs = cluster.loop.nowMs();
         CompletableFuture<ReadResult<byte[]>> read = read(1);
+        cluster.loop.runFor(0);
         cluster.nodes("east").forEach(node -> node.silent = true);
         assertThat(cluster.await(read).values()).containsExactly(value("k0", 1));
         assertThat(cluster.loop.nowMs() - startMs).isLessThan(2 * FakeCluster.REMOTE_MS);
@@ -88,6 +89,7 @@ class CompressedReadTest {
     void theTimeoutCoversTheDictionary() {
         long startMs = cluster.loop.nowMs();
         var read = dataset.getAllAsync(keys(1), ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(100)));
+        cluster.loop.runFor(0);
         onAll(node -> node.silent = true);
         cluster.assertFails(read, ErrorCode.UNAVAILABLE);
         assertThat(cluster.loop.nowMs() - startMs).isLessThan(110);

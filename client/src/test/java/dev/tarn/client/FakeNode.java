@@ -6,9 +6,13 @@ import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.get.ReplyCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
@@ -38,6 +42,8 @@ final class FakeNode {
     long newestHeldVersion = Long.MAX_VALUE;
     /** Every key was last written just below it. */
     long position;
+    /** How far its stream has come, if that is further. */
+    long reached;
 
     long lagMs = 100;
     /** What it reports when it lacks what a request asks for. */
@@ -51,6 +57,7 @@ final class FakeNode {
     int codingCalls;
     LongFunction<BaseCoding> codings = version -> BaseCoding.getDefaultInstance();
 
+    private final ArrayPool pool = new ArrayPool(1 << 20);
     private long busyUntilMs = Long.MIN_VALUE;
     private double quotaPaidUntilMs = Double.NEGATIVE_INFINITY;
 
@@ -87,30 +94,44 @@ final class FakeNode {
         serving &= !damaged;
         int count = request.keys().length;
         boolean ahead = request.version() > knownVersion
-                || Arrays.stream(request.minPositions()).allMatch(needed -> needed > position);
-        GetReply reply = new GetReply(
-                knownVersion, ahead ? lagWhenBehindMs : lagMs, new Outcome[count], new byte[count][], new long[count]);
+                || Arrays.stream(request.minPositions()).allMatch(needed -> needed > Math.max(position, reached));
+        Outcome[] outcomes = new Outcome[count];
+        byte[][] found = new byte[count][];
+        long[] positions = new long[count];
         for (int i = 0; i < count; i++) {
             if (!serving) {
-                reply.outcomes()[i] = Outcome.NOT_SERVING;
+                outcomes[i] = Outcome.NOT_SERVING;
             } else if (request.version() < oldestVersion
                     || request.version() > Math.min(knownVersion, newestHeldVersion)) {
-                reply.outcomes()[i] = Outcome.NO_VERSION;
-            } else if (request.minPositions()[i] > position) {
-                reply.outcomes()[i] = Outcome.BEHIND;
-            } else if (request.held().length > 0
-                    && request.held()[i] != null
-                    && request.held()[i].position() == position) {
+                outcomes[i] = Outcome.NO_VERSION;
+            } else if (request.minPositions()[i] > Math.max(position, reached)) {
+                outcomes[i] = Outcome.BEHIND;
+            } else if (request.held().length > 0 && request.held()[i] == position) {
                 confirmedKeys++;
-                reply.values()[i] = request.held()[i].copy();
-                reply.outcomes()[i] = Outcome.FOUND;
-                reply.positions()[i] = position;
+                outcomes[i] = Outcome.UNCHANGED;
+                positions[i] = position;
             } else {
-                reply.values()[i] = values.apply(new String(request.keys()[i], UTF_8), request.version());
-                reply.outcomes()[i] = reply.values()[i] == null ? Outcome.ABSENT : Outcome.FOUND;
-                reply.positions()[i] = position;
+                found[i] = values.apply(new String(request.keys()[i], UTF_8), request.version());
+                outcomes[i] = found[i] == null ? Outcome.ABSENT : Outcome.FOUND;
+                positions[i] = position;
             }
         }
-        return reply;
+        return overTheWire(request, ahead ? lagWhenBehindMs : lagMs, outcomes, found, positions);
+    }
+
+    /** Into arrays that are used again, as a real reply's are. */
+    private GetReply overTheWire(GetRequest request, long lag, Outcome[] outcomes, byte[][] found, long[] positions) {
+        ByteBuf wire = Unpooled.buffer();
+        ReplyCodec.writeHeader(wire, knownVersion, lag, outcomes.length, 0);
+        for (int i = 0; i < outcomes.length; i++) {
+            if (outcomes[i] == Outcome.UNCHANGED) {
+                ReplyCodec.writeUnchanged(wire);
+            } else {
+                byte[] value = found[i] == null ? new byte[0] : found[i];
+                ReplyCodec.writeAnswerHead(wire, outcomes[i], positions[i], value.length);
+                wire.writeBytes(value);
+            }
+        }
+        return ReplyCodec.read(wire, request, pool);
     }
 }

@@ -137,13 +137,23 @@ class ReadCacheTest {
     }
 
     @Test
-    void aStreamedValueCostsASessionNoHitsOnOtherKeys() {
+    void entriesThatASessionHasPassedAreConfirmedOnceAndThenHitAgain() {
         Session session = new Session();
-        read(keys(50), in(session));
         stream(5, "new");
         read(keys(100), in(session));
-        read(keys(100), in(session));
-        assertThat(cache.hits()).isEqualTo(150);
+        long[] further = new long[FakeCluster.PARTITIONS];
+        Arrays.fill(further, 9);
+        onAll(node -> node.reached = 9);
+        session = Session.fromToken(new SessionToken(1, 1, further).encode());
+
+        assertThat(text(read(keys(100), in(session)))).containsOnly("new");
+        assertThat(cache.hits()).isZero();
+        assertThat(cluster.nodes("").stream()
+                        .mapToInt(node -> node.confirmedKeys)
+                        .sum())
+                .isEqualTo(100);
+        assertThat(text(read(keys(100), in(session)))).containsOnly("new");
+        assertThat(cache.hits()).isEqualTo(100);
     }
 
     @Test
@@ -231,7 +241,6 @@ class ReadCacheTest {
 
     /** As good as evicting it. */
     private void outdate(byte[] key) {
-        Answers ofNoVersion = new Answers(-1, new int[1], new byte[1][], new long[1], 0);
-        cache.entries.put(new CacheEntry(1, null, KeyHash.of(key), key, ofNoVersion, 0, 0));
+        cache.entries.put(new CacheEntry(1, null, key, new Answers(-1, 1), 0), KeyHash.of(key));
     }
 }

@@ -45,7 +45,7 @@ public final class EmbeddedCore {
             Holder.Embedded holder = new Holder.Embedded(client.region(), options::holds, random.nextInt(1 << 20));
             follower = new Follower(dataset, holder, client.control(), resources, disk);
             ReadService replicas = new ReadService(follower.catalog, loop, mayBlock, resources.meters());
-            reads = new LocalFirstReads(follower, replicas, client.servers(), loop, random.nextInt());
+            reads = new LocalFirstReads(follower, replicas, client.servers(), loop);
             follower.start();
         } catch (RuntimeException e) {
             disk.close();

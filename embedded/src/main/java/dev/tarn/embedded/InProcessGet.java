@@ -1,6 +1,7 @@
 package dev.tarn.embedded;
 
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class InProcessGet implements GetService.Exchange {
     private static final int USUAL_KEY_BYTES = 32;
     private static final int HEADER_BYTES = 64;
+    private static final ThreadLocal<ArrayPool> BODIES = ThreadLocal.withInitial(() -> new ArrayPool(2 << 20));
 
     private final GetRequest request;
     private final CompletableFuture<GetReply> reply = new CompletableFuture<>();
@@ -43,7 +45,7 @@ final class InProcessGet implements GetService.Exchange {
     @Override
     public void reply(ByteBuf allocated) {
         try {
-            reply.complete(ReplyCodec.read(allocated, request));
+            reply.complete(ReplyCodec.read(allocated, request, BODIES.get()));
         } catch (TarnException damaged) {
             fail(damaged);
         } finally {

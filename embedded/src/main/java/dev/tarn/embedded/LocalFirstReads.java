@@ -41,14 +41,12 @@ final class LocalFirstReads implements ReadSource {
     private final ReadSource servers;
     private final StaleCopy stale;
     private final Loop loop;
-    private final int salt;
 
-    LocalFirstReads(Follower follower, GetService replicas, ReadSource servers, Loop loop, int salt) {
+    LocalFirstReads(Follower follower, GetService replicas, ReadSource servers, Loop loop) {
         this.follower = follower;
         this.replicas = replicas;
         this.servers = servers;
         this.loop = loop;
-        this.salt = salt;
         stale = new StaleCopy(follower);
     }
 
@@ -100,7 +98,7 @@ final class LocalFirstReads implements ReadSource {
 
         private CompletableFuture<Optional<ReadResult<byte[]>>> here(Serving serving) {
             Dataset held = serving.view().dataset();
-            LocalRead read = new LocalRead(held, keys.apply(held), view, options.session(), salt);
+            LocalRead read = new LocalRead(held, keys.apply(held), view, options.session());
             if (read.versionFloor() > serving.version()) {
                 return completedFuture(Optional.empty());
             }

@@ -7,6 +7,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.util.Map;
@@ -85,7 +86,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return connection(forGets, address).send(Request.of(request, timeoutMs));
     }
 
-    @Override
+    /** Opens the connection that gets will use, so that the first one isn't slow. */
     public void warm(String address) {
         connection(forGets, address).wake();
     }
@@ -94,8 +95,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Connection known = connections.get(address);
         return known != null
                 ? known
-                : connections.computeIfAbsent(
-                        address, key -> new Connection(key, cluster.id(), tls, hostNames, eventLoops.next()));
+                : connections.computeIfAbsent(address, key -> newConnection(key, eventLoops.next()));
+    }
+
+    Connection newConnection(String address, EventLoop eventLoop) {
+        return new Connection(address, cluster.id(), tls, hostNames, eventLoop);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tarn.net;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
+import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.ReplyCodec;
@@ -51,6 +52,10 @@ abstract class Request<R> extends CompletableFuture<R> {
     }
 
     static Request<GetReply> of(GetRequest get, long timeoutMs) {
+        return of(get, timeoutMs, ArrayPool.NONE);
+    }
+
+    static Request<GetReply> of(GetRequest get, long timeoutMs, ArrayPool pool) {
         return new Request<>(timeoutMs) {
             @Override
             void write(ByteBuf out, int id) {
@@ -64,7 +69,7 @@ abstract class Request<R> extends CompletableFuture<R> {
                 if (type != Frames.GET) {
                     throw Frames.toException(Frames.parse(Reply.parser(), body).getFailure());
                 }
-                return ReplyCodec.read(body, get);
+                return ReplyCodec.read(body, get, pool);
             }
         };
     }

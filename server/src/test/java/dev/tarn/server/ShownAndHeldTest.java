@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.get.HeldValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +23,6 @@ class ShownAndHeldTest {
 
     private Rig rig;
 
-    private record Held(long position) implements HeldValue {
-        @Override
-        public byte[] copy() {
-            return CONFIRMED.getBytes(UTF_8);
-        }
-    }
-
     private void start(DatasetSpec.Builder spec) {
         rig = new Rig(dir, spec);
         rig.pushVersion(1, List.of(Map.entry(KEY, "pushed".getBytes(UTF_8))), "a", "b", "c");
@@ -41,15 +33,19 @@ class ShownAndHeldTest {
         rig.close();
     }
 
-    private GetReply get(long minPosition, HeldValue... held) {
+    private GetReply get(long minPosition, long... held) {
         byte[][] keys = {KEY.getBytes(UTF_8)};
         GetRequest request = new GetRequest(
                 Rig.DATASET, 1, keys, new long[] {minPosition}, 0, null, true, GetRequest.NO_TIMEOUT, 0, false, held);
         return rig.await(rig.server("b").serveTogether(List.of(request)).getFirst());
     }
 
-    private String text(long minPosition, HeldValue... held) {
-        byte[] value = get(minPosition, held).values()[0];
+    private String text(long minPosition, long... held) {
+        GetReply reply = get(minPosition, held);
+        if (reply.outcomes()[0] == GetReply.Outcome.UNCHANGED) {
+            return CONFIRMED;
+        }
+        byte[] value = reply.values()[0];
         return value == null ? null : new String(value, UTF_8);
     }
 
@@ -96,31 +92,31 @@ class ShownAndHeldTest {
     @Test
     void aHeldValueIsConfirmedUntilItsKeyIsWritten() {
         start(DatasetSpec.newBuilder());
-        assertThat(text(0, new Held(0))).isEqualTo(CONFIRMED);
+        assertThat(text(0, 0)).isEqualTo(CONFIRMED);
 
         rig.put(KEY, "written");
         long written = rig.logEnd();
         readUntil(written);
-        assertThat(text(written, new Held(0))).isEqualTo("written");
-        assertThat(text(written, new Held(written))).isEqualTo(CONFIRMED);
-        assertThat(text(written, new Held(written + 1))).isEqualTo("written");
+        assertThat(text(written, 0)).isEqualTo("written");
+        assertThat(text(written, written)).isEqualTo(CONFIRMED);
+        assertThat(text(written, written + 1)).isEqualTo("written");
 
         rig.append(Rig.record(KEY).setDelete(true));
         rig.loop.runFor(1000);
-        assertThat(text(0, new Held(written))).isNull();
-        assertThat(text(0, new Held(0))).isNull();
+        assertThat(text(0, written)).isNull();
+        assertThat(text(0, 0)).isNull();
     }
 
     @Test
     void aValueThatExpiresIsNeitherConfirmedNorShownLate() {
         start(DatasetSpec.newBuilder().setTtlMs(5000));
-        assertThat(text(0, new Held(0))).isEqualTo(CONFIRMED);
+        assertThat(text(0, 0)).isEqualTo(CONFIRMED);
         rig.put(KEY, "written");
         long written = rig.logEnd();
         readUntil(written);
         assertThat(text(0)).isEqualTo("written");
         rig.loop.runFor(8000);
-        assertThat(text(0, new Held(written))).isNull();
+        assertThat(text(0, written)).isNull();
     }
 
     @Test
@@ -130,6 +126,6 @@ class ShownAndHeldTest {
         rig.put(KEY, "written");
         long written = rig.logEnd();
         rig.loop.runFor(5000);
-        assertThat(text(written, new Held(written))).isEqualTo("written");
+        assertThat(text(written, written)).isEqualTo("written");
     }
 }

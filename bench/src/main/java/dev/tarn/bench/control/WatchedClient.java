@@ -96,7 +96,7 @@ final class WatchedClient implements AutoCloseable {
             Arrays.fill(outcomes, GetReply.Outcome.ABSENT);
             Arrays.fill(positions, Datasets.STREAM_POSITION);
             return CompletableFuture.completedFuture(
-                    new GetReply(request.version(), 0, outcomes, new byte[keys][], positions));
+                    GetReply.of(request.version(), 0, outcomes, new byte[keys][], positions));
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.protocol.get;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +9,19 @@ import org.jspecify.annotations.Nullable;
  * @param currentVersion the newest version that the server knows of
  * @param lagMs the worst lag among the answered keys as the server replied; the client adds the time in flight.
  *     If no key is answered because the request is ahead of the server, it is the lag of what is behind
- * @param values set where the outcome is FOUND
+ * @param body holds each value that was FOUND, at its start and with its length
  * @param positions the position that a replica needs to show this answer or a later one; 0 if the base gave it
+ * @param pool where the body came from
  */
 public record GetReply(
-        long currentVersion, long lagMs, Outcome[] outcomes, byte[] @Nullable [] values, long[] positions) {
+        long currentVersion,
+        long lagMs,
+        Outcome[] outcomes,
+        byte[] body,
+        int[] starts,
+        int[] lengths,
+        long[] positions,
+        ArrayPool pool) {
 
     /** Reported when a server has no bound on its lag. */
     public static final long UNKNOWN_LAG_MS = Integer.MAX_VALUE;
@@ -25,6 +34,40 @@ public record GetReply(
         /** The replica doesn't hold that version, yet or any more. */
         NO_VERSION,
         /** The replica is behind the session. */
-        BEHIND
+        BEHIND,
+        /** The value that the caller holds is still right. */
+        UNCHANGED
+    }
+
+    /** @param values set where the outcome is FOUND */
+    public static GetReply of(
+            long currentVersion, long lagMs, Outcome[] outcomes, byte[] @Nullable [] values, long[] positions) {
+        int[] starts = new int[values.length];
+        int[] lengths = new int[values.length];
+        Arrays.setAll(lengths, key -> values[key] == null ? 0 : values[key].length);
+        byte[] body = new byte[Arrays.stream(lengths).sum()];
+        for (int key = 0, at = 0; key < values.length; at += lengths[key++]) {
+            starts[key] = at;
+            if (values[key] != null) {
+                System.arraycopy(values[key], 0, body, at, lengths[key]);
+            }
+        }
+        return new GetReply(currentVersion, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE);
+    }
+
+    /** A copy of each value that was FOUND, and null for the other keys. */
+    public byte[] @Nullable [] values() {
+        byte[][] values = new byte[outcomes.length][];
+        for (int key = 0; key < values.length; key++) {
+            if (outcomes[key] == Outcome.FOUND) {
+                values[key] = Arrays.copyOfRange(body, starts[key], starts[key] + lengths[key]);
+            }
+        }
+        return values;
+    }
+
+    /** Lets a later reply overwrite the body. Call it at most once; without it the body is simply garbage. */
+    public void recycle() {
+        pool.giveBack(body);
     }
 }

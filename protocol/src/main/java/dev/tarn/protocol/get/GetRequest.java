@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs after this long nobody waits for the reply
  * @param schemas how many of the dataset's schemas the server must know, for the view to mean what the caller meant
  * @param abroad whether the caller is in another region than the server, whose canary is then not current for it
- * @param held per key; empty if the caller holds nothing
+ * @param held per key, the position of a whole value of this version that the caller has, or {@link #NOT_HELD}. A
+ *     server may confirm that value, unsent. Empty if the caller holds nothing
  */
 public record GetRequest(
         long datasetId,
@@ -26,12 +27,14 @@ public record GetRequest(
         int timeoutMs,
         int schemas,
         boolean abroad,
-        @Nullable HeldValue[] held) {
+        long[] held) {
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
 
+    public static final long NOT_HELD = -1;
+
     @SuppressWarnings("MutablePublicArray")
-    public static final HeldValue[] NONE_HELD = {};
+    public static final long[] NONE_HELD = {};
 
     /** A request whose entries the server checks. */
     public GetRequest(

@@ -5,8 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import org.jspecify.annotations.Nullable;
+import java.nio.BufferUnderflowException;
 
 /**
  * The wire form of a {@link GetReply}, big-endian:
@@ -23,13 +22,11 @@ public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;
     public static final int MAX_ANSWER_HEAD_BYTES = 12;
 
-    private static final int BASE_ENTRY = 5;
-    private static final int STREAM_ENTRY = 6;
-    private static final int UNCHANGED = 7;
-    private static final int HAS_POSITION = 8;
-    private static final int LENGTH_SHIFT = 4;
-    /** An outcome's code is its index here. */
-    private static final Outcome[] OUTCOMES = Outcome.values();
+    static final int BASE_ENTRY = 5;
+    static final int STREAM_ENTRY = 6;
+    static final int UNCHANGED = 7;
+    static final int HAS_POSITION = 8;
+    static final int LENGTH_SHIFT = 4;
 
     private ReplyCodec() {}
 
@@ -62,55 +59,19 @@ public final class ReplyCodec {
         }
     }
 
-    /** Throws CORRUPT if the reply is malformed, or has an entry that is damaged or another key's. */
     public static GetReply read(ByteBuf in, GetRequest request) {
-        try {
-            return readUnchecked(in, request.keys(), request.held());
-        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-            throw new TarnException(ErrorCode.CORRUPT, "The get reply is malformed", e);
-        }
+        return read(in, request, ArrayPool.NONE);
     }
 
-    private static GetReply readUnchecked(ByteBuf in, byte[][] keys, @Nullable HeldValue[] held) {
-        long currentVersion = in.readLong();
-        int lagMs = in.readInt();
-        int count = in.readInt();
-        if (count != keys.length) {
-            throw new TarnException(
-                    ErrorCode.CORRUPT, "The get reply has " + count + " answers for " + keys.length + " keys");
+    /** Throws CORRUPT if the reply is malformed, or has an entry that is damaged or another key's. */
+    public static GetReply read(ByteBuf in, GetRequest request, ArrayPool pool) {
+        int length = in.readableBytes();
+        byte[] body = pool.take(length);
+        in.readBytes(body, 0, length);
+        try {
+            return new ReplyReader(body, length, request).read(pool);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException e) {
+            throw new TarnException(ErrorCode.CORRUPT, "The get reply is malformed", e);
         }
-        StoredEntries entries = new StoredEntries(in.readSlice(in.readInt()));
-        Outcome[] outcomes = new Outcome[count];
-        byte[][] values = new byte[count][];
-        long[] positions = new long[count];
-        for (int i = 0; i < count; i++) {
-            int head = in.readInt();
-            int code = head & (HAS_POSITION - 1);
-            int length = head >>> LENGTH_SHIFT;
-            if (code == BASE_ENTRY || code == STREAM_ENTRY) {
-                outcomes[i] = Outcome.FOUND;
-                values[i] = entries.next(keys[i], length, code == STREAM_ENTRY);
-                positions[i] = entries.position();
-                continue;
-            }
-            if (code == UNCHANGED) {
-                HeldValue value = held[i];
-                if (value == null) {
-                    throw new TarnException(ErrorCode.CORRUPT, "The get reply confirms a value that was not named");
-                }
-                outcomes[i] = Outcome.FOUND;
-                values[i] = value.copy();
-                positions[i] = value.position();
-                continue;
-            }
-            outcomes[i] = OUTCOMES[code];
-            positions[i] = (head & HAS_POSITION) == 0 ? 0 : in.readLong();
-            if (outcomes[i] == Outcome.FOUND) {
-                int start = in.readerIndex();
-                in.skipBytes(length);
-                values[i] = ByteBufUtil.getBytes(in, start, length);
-            }
-        }
-        return new GetReply(currentVersion, lagMs, outcomes, values, positions);
     }
 }

@@ -50,28 +50,34 @@ public final class RequestCodec {
     public static void write(GetRequest request, ByteBuf out) {
         byte[][] keys = request.keys();
         ByteBuf view = request.view() == null ? Unpooled.EMPTY_BUFFER : encode(request.view());
-        out.writeLong(request.datasetId()).writeLong(request.version()).writeInt(request.waitMs());
-        out.writeBoolean(request.asStored())
-                .writeInt(keys.length)
-                .writeInt(view.readableBytes())
-                .writeBytes(view);
+        long[] held = request.held();
+        int maxBytes = HEADER_BYTES + view.readableBytes() + 2 * Integer.BYTES + held.length * Long.BYTES;
+        for (byte[] key : keys) {
+            maxBytes += Short.BYTES + Long.BYTES + key.length;
+        }
+        // Put together on the heap, since each write to a pooled buffer has checks that cost more than a key.
+        ByteBuffer bytes = ByteBuffer.allocate(maxBytes);
+        bytes.putLong(request.datasetId()).putLong(request.version()).putInt(request.waitMs());
+        bytes.put((byte) (request.asStored() ? 1 : 0)).putInt(keys.length).putInt(view.readableBytes());
+        if (view.isReadable()) {
+            bytes.put(view.nioBuffer());
+        }
         for (int i = 0; i < keys.length; i++) {
             long minPosition = request.minPositions()[i];
             if (minPosition == 0) {
-                out.writeShort(keys[i].length);
+                bytes.putShort((short) keys[i].length);
             } else {
-                out.writeShort(keys[i].length | HAS_POSITION).writeLong(minPosition);
+                bytes.putShort((short) (keys[i].length | HAS_POSITION)).putLong(minPosition);
             }
-            out.writeBytes(keys[i]);
+            bytes.put(keys[i]);
         }
-        out.writeInt(request.timeoutMs()).writeInt(request.schemas() | (request.abroad() ? ABROAD : 0));
-        @Nullable HeldValue[] held = request.held();
+        bytes.putInt(request.timeoutMs()).putInt(request.schemas() | (request.abroad() ? ABROAD : 0));
         for (int i = 0; i < held.length; i++) {
-            HeldValue value = held[i];
-            if (value != null) {
-                out.writeLong((long) i << HELD_POSITION_BITS | value.position());
+            if (held[i] != GetRequest.NOT_HELD) {
+                bytes.putLong((long) i << HELD_POSITION_BITS | held[i]);
             }
         }
+        out.writeBytes(bytes.array(), 0, bytes.position());
     }
 
     /** Without reading the rest. A request that is too short to say gives 0, which is no dataset's id. */
@@ -197,7 +203,7 @@ public final class RequestCodec {
         return minPositions[key];
     }
 
-    /** That of the key's {@link HeldValue}, or -1. */
+    /** As in {@link GetRequest#held}. */
     public long heldPosition(int key) {
         return heldPositions[key];
     }

@@ -22,7 +22,4 @@ public interface Transport {
     }
 
     CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
-
-    /** Opens the connection that gets will use, so that the first one isn't slow. */
-    default void warm(String address) {}
 }

@@ -20,7 +20,6 @@ import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.get.HeldValue;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.Catalog;
@@ -44,7 +43,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,13 +70,6 @@ public final class Rehearsal {
     private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final SplittableRandom random = new SplittableRandom(1);
-
-    private record Held(long position) implements HeldValue {
-        @Override
-        public byte[] copy() {
-            return new byte[0];
-        }
-    }
 
     private Rehearsal() {}
 
@@ -202,8 +193,9 @@ public final class Rehearsal {
         long[] minPositions = new long[keys.length];
         int kind = random.nextInt(100);
         Arrays.fill(minPositions, kind == 0 ? Long.MAX_VALUE : kind % 2);
-        @Nullable HeldValue[] held = new HeldValue[random.nextBoolean() ? keys.length : 0];
-        Arrays.setAll(held, _ -> random.nextBoolean() ? new Held(random.nextInt(2) * random.nextLong(KEYS / 2)) : null);
+        long[] held = new long[random.nextBoolean() ? keys.length : 0];
+        Arrays.setAll(
+                held, _ -> random.nextBoolean() ? random.nextInt(2) * random.nextLong(KEYS / 2) : GetRequest.NOT_HELD);
         return new GetRequest(
                 DATASET,
                 VERSION + (kind == 1 ? 1 : kind == 2 ? -1 : 0),

@@ -2,6 +2,7 @@ package dev.tarn.verify.chaos.bed;
 
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Reply;
@@ -15,14 +16,22 @@ import java.util.concurrent.CompletableFuture;
 /** A real client in this process that sees the network from one region, and is cut off with it. */
 public final class RegionClient implements AutoCloseable {
     private final NettyTransport sockets;
+    private final NettyLanes lanes;
     private final KafkaLog log;
     private final TarnClient client;
 
     RegionClient(ClusterConfig cluster, String region) {
         sockets = new NettyTransport(cluster, 1);
+        lanes = new NettyLanes(sockets, 1, address -> Network.resolve(region, address));
         log = new KafkaLog(Network.forProducer(cluster, region), region);
         client = TarnClient.start(
-                cluster, region, sockets.loop(), new Resolving(sockets, region), log, new SecureRandom());
+                cluster,
+                region,
+                sockets.loop(),
+                new Resolving(sockets, region),
+                lanes.lanes(),
+                log,
+                new SecureRandom());
     }
 
     public TarnClient client() {
@@ -32,6 +41,7 @@ public final class RegionClient implements AutoCloseable {
     @Override
     public void close() {
         try (sockets;
+                lanes;
                 log) {
             client.close();
         }
@@ -46,11 +56,6 @@ public final class RegionClient implements AutoCloseable {
         @Override
         public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
             return sockets.get(Network.resolve(region, address), request, timeoutMs);
-        }
-
-        @Override
-        public void warm(String address) {
-            sockets.warm(Network.resolve(region, address));
         }
     }
 }

@@ -13,17 +13,17 @@ import java.util.List;
  * <p>A read may wait for a fifth of its timeout, so a burst or a stall fails nothing. Once one has waited that long the
  * overload is known to last, and reads are refused after a short wait, until that has been needless for a second.
  */
-final class Admission {
+final class ReadLimit {
     private static final int TIMEOUT_PER_PATIENCE = 5;
     private static final long SHORT_PATIENCE_MS = 20;
     private static final long OVERLOAD_MEMORY_MS = 1_000;
     private static final long REVIEW_MS = 2;
     private static final int MAX_WAITING = 100_000;
 
-    /** One of the two is called, once, and outside the lock. */
+    /** Unless it gets a place at once, one of the two is called, once, and outside the lock. */
     interface Applicant {
         /** It has a place now, which it must give back. */
-        void admit(long nowMs);
+        void admit();
 
         void refuse();
     }
@@ -31,7 +31,6 @@ final class Admission {
     private record Waiting(Applicant applicant, long sinceMs, long patienceMs) {}
 
     final RetryBudget retries = new RetryBudget();
-    final HotKeys hotKeys = new HotKeys();
 
     private final Loop loop;
     private final ReadWindow window;
@@ -45,29 +44,26 @@ final class Admission {
 
     private long overloadEndMs = Long.MIN_VALUE;
 
-    Admission(Loop loop) {
+    ReadLimit(Loop loop) {
         this.loop = loop;
         window = new ReadWindow(loop.nowMs());
         throttle = new Throttle(loop.nowMs());
     }
 
-    /** Returns false if the applicant has to wait. */
+    /** Returns whether the applicant has a place now, which it must give back. */
     boolean apply(Applicant applicant, long nowMs, long deadlineMs) {
-        boolean admitted;
         synchronized (this) {
-            admitted = queue.isEmpty() && takePlace(nowMs);
-            if (!admitted && queue.size() < MAX_WAITING) {
+            if (queue.isEmpty() && takePlace(nowMs)) {
+                return true;
+            }
+            if (queue.size() < MAX_WAITING) {
                 queue.add(new Waiting(applicant, nowMs, (deadlineMs - nowMs) / TIMEOUT_PER_PATIENCE));
                 scheduleReview();
                 return false;
             }
         }
-        if (admitted) {
-            applicant.admit(nowMs);
-        } else {
-            applicant.refuse();
-        }
-        return true;
+        applicant.refuse();
+        return false;
     }
 
     synchronized boolean isCrowded() {
@@ -112,7 +108,7 @@ final class Admission {
                 admitted.add(queue.remove().applicant());
             }
         }
-        admitted.forEach(applicant -> applicant.admit(loop.nowMs()));
+        admitted.forEach(Applicant::admit);
     }
 
     private void scheduleReview() {

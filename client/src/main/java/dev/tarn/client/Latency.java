@@ -1,7 +1,7 @@
 package dev.tarn.client;
 
 /** How long a region's servers usually take to answer this client, and so when an answer is overdue. */
-final class RegionPace {
+final class Latency {
     private static final double QUANTILE = 0.9;
     private static final double STEP = 0.1;
     private static final double FLOOR_MS = 0.25;
@@ -17,7 +17,7 @@ final class RegionPace {
     private volatile long quickestMs = Long.MAX_VALUE;
     private volatile long latestMs;
 
-    RegionPace(boolean local) {
+    Latency(boolean local) {
         usualMs = local ? 2 : 80;
     }
 

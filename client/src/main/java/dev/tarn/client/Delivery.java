@@ -1,0 +1,105 @@
+package dev.tarn.client;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a batch-get's answers to its caller and its session. That is at once, unless a value needs a dictionary or a schema
+ * that the client doesn't have yet.
+ */
+final class Delivery {
+    private final Loop loop;
+    private final ControlView control;
+    private final Codings codings;
+    private final Lifetime lifetime;
+    private final Consumer<ReadRequest<?>> restart;
+
+    Delivery(Loop loop, ControlView control, Codings codings, Lifetime lifetime, Consumer<ReadRequest<?>> restart) {
+        this.loop = loop;
+        this.control = control;
+        this.codings = codings;
+        this.lifetime = lifetime;
+        this.restart = restart;
+    }
+
+    /** How many of the dataset's schemas it takes to read the answers. */
+    static int schemasNeeded(Dataset dataset, @Nullable View view, Answers answers, Codings.Known base) {
+        boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(view instanceof View.Score);
+        return namesSchemas ? answers.schemasNamed(base) : 0;
+    }
+
+    void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
+        try {
+            // A server decodes what it makes a view of.
+            int compressed = request.view() == null ? answers.firstCompressed() : -1;
+            if (compressed < 0) {
+                awaitSchemas(request, route.dataset, batch, answers, Codings.UNASKED);
+            } else {
+                awaitCoding(request, route, batch, answers, batch.partitions[compressed]);
+            }
+        } catch (RuntimeException e) {
+            request.fail(e);
+        }
+    }
+
+    private void awaitCoding(ReadRequest<?> request, Route route, Batch batch, Answers answers, int partition) {
+        CompletableFuture<Codings.Known> known = codings.of(route, answers.version, partition);
+        if (!known.isDone()) {
+            failAtDeadline(request);
+        }
+        request.after(known.exceptionally(failure -> null), () -> {
+            if (!known.isCompletedExceptionally()) {
+                awaitSchemas(request, route.dataset, batch, answers, known.join());
+            } else if (!request.result().isDone()) {
+                // The version is gone, or its replicas are.
+                restart.accept(request);
+            }
+        });
+    }
+
+    private void failAtDeadline(ReadRequest<?> request) {
+        Loop.Timer timer = loop.schedule(
+                Math.max(0, request.deadlineMs() - loop.nowMs()),
+                () -> request.fail(new TarnException(
+                        ErrorCode.UNAVAILABLE, "No replica of " + request.dataset() + " gave its dictionary in time")));
+        var unused = lifetime.bound(request.result()).whenComplete((result, failure) -> timer.cancel());
+    }
+
+    private void awaitSchemas(
+            ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Codings.Known base) {
+        int schemas = schemasNeeded(dataset, request.view(), answers, base);
+        if (schemas <= dataset.getSchemasCount()) {
+            complete(request, dataset, batch, answers, base.coding());
+            return;
+        }
+        Function<ClusterState, Dataset> ours =
+                state -> States.requireDataset(state, request.dataset(), dataset.getId());
+        request.after(
+                control.await(
+                        state -> ours.apply(state).getSchemasCount() >= schemas, request.deadlineMs() - loop.nowMs()),
+                () -> complete(request, ours.apply(control.state()), batch, answers, base.coding()));
+    }
+
+    private void complete(ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Coding coding) {
+        // One more for the clock's rounding.
+        long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs);
+        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, dataset);
+        Session session = request.options().session();
+        if (session != null) {
+            // Throws if another dataset has taken the session meanwhile.
+            session.observe(dataset, answers.version, batch.partitions, answers.positions);
+        }
+        request.complete(values);
+    }
+}

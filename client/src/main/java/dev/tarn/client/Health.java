@@ -1,0 +1,14 @@
+package dev.tarn.client;
+
+/** What a client has observed of a server, best first. Only a probe that is answered in time makes a server WELL again. */
+enum Health {
+    WELL,
+    /** An answer took longer than a hiccup explains, or it shed a read. */
+    SLOW,
+    /** It answers, but not usefully: it lags badly, is catching up, or is broken. */
+    STALE,
+    /** It owes answers, and has been silent for longer than a hiccup. */
+    SILENT,
+    /** A call failed, or it has long been silent. */
+    DOWN
+}

@@ -1,0 +1,141 @@
+package dev.tarn.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.Coding;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a batch-get, with its values where they arrived. Close it when you have used them, so that the next reply
+ * goes to the same memory; a buffer from {@link #get} then shows other bytes. One that is never closed is ordinary garbage.
+ * One thread may use it at a time.
+ */
+public final class ValueViews implements AutoCloseable {
+    private final Answers answers;
+    private final int @Nullable [] order;
+    private final long lagMs;
+    private final Dataset dataset;
+    private final Coding coding;
+    /** By distinct key, the values that are compressed. Null if the base is plain. */
+    private final byte[] @Nullable [] frames;
+
+    private boolean closed;
+
+    /** Throws TOO_LARGE if the values are past the limit, counting each repeat, and uncompressed. */
+    ValueViews(Answers answers, int @Nullable [] order, Coding coding, long lagMs, Dataset dataset) {
+        this.answers = answers;
+        this.order = order;
+        this.coding = coding;
+        this.lagMs = lagMs;
+        this.dataset = dataset;
+        int[] sizes = answers.lengths;
+        if (coding.dictionary().isPresent()) {
+            sizes = sizes.clone();
+            frames = new byte[sizes.length][];
+            for (int key = 0; key < sizes.length; key++) {
+                if (answers.mayBeCompressed(key)) {
+                    frames[key] = requireNonNull(answers.copyOf(key));
+                    sizes[key] = coding.decodedBytes(frames[key]);
+                }
+            }
+        } else {
+            frames = null;
+        }
+        long bytes = 0;
+        for (int index = 0; index < size(); index++) {
+            bytes += sizes[keyAt(index)];
+        }
+        checkSize(bytes);
+    }
+
+    static void checkSize(long valueBytes) {
+        Limits.check("The size in bytes of a batch-get's values", valueBytes, Limits.REQUEST_BYTES);
+    }
+
+    /** Over the arrays of a result. */
+    static ValueViews of(ReadResult<byte[]> result) {
+        Answers answers = new Answers(result.version(), result.values().size());
+        for (int key = 0; key < answers.arrays.length; key++) {
+            byte[] value = result.values().get(key);
+            answers.arrays[key] = value;
+            answers.lengths[key] = value == null ? 0 : value.length;
+        }
+        return new ValueViews(answers, null, Coding.PLAIN, result.lagMs(), result.dataset());
+    }
+
+    /** The number of keys that were asked for. */
+    public int size() {
+        return order == null ? answers.arrays.length : order.length;
+    }
+
+    /** The value of the key at this index as a read-only buffer, or null if it is absent. A compressed one is decoded anew. */
+    public @Nullable ByteBuffer get(int index) {
+        if (closed) {
+            throw new IllegalStateException("The values were closed");
+        }
+        int key = keyAt(Objects.checkIndex(index, size()));
+        if (frames != null && frames[key] != null) {
+            return ByteBuffer.wrap(coding.decode(frames[key])).asReadOnlyBuffer();
+        }
+        byte[] array = answers.arrays[key];
+        return array == null
+                ? null
+                : ByteBuffer.wrap(array).asReadOnlyBuffer().slice(answers.starts[key], answers.lengths[key]);
+    }
+
+    /** The one version that all values come from. A held push has 0. */
+    public long version() {
+        return Math.max(0, answers.version);
+    }
+
+    /** As in {@link ReadResult}. */
+    public long lagMs() {
+        return lagMs;
+    }
+
+    /** As in {@link ReadResult}. */
+    public Dataset dataset() {
+        return dataset;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        answers.recycle();
+    }
+
+    /** Gives each value an array of its own, and closes this. Those that are compressed are decoded when first taken. */
+    ReadResult<byte[]> toArrays() {
+        byte[][] copies = new byte[size()][];
+        for (int index = 0; index < copies.length; index++) {
+            int key = keyAt(index);
+            copies[index] = frames != null && frames[key] != null ? null : answers.copyOf(key);
+        }
+        close();
+        List<byte @Nullable []> values = frames == null
+                ? Collections.unmodifiableList(Arrays.asList(copies))
+                : new LazyValues<>(copies.length, decoder(copies, frames, order, coding));
+        return new ReadResult<>(values, version(), lagMs, dataset);
+    }
+
+    /** Static, so that it doesn't keep the replies' bodies on the heap. */
+    private static IntFunction<byte @Nullable []> decoder(
+            byte[][] plain, byte[][] frames, int @Nullable [] order, Coding coding) {
+        return index -> {
+            byte[] frame = frames[order == null ? index : order[index]];
+            return frame == null ? plain[index] : coding.decode(frame);
+        };
+    }
+
+    private int keyAt(int index) {
+        return order == null ? index : order[index];
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.Version;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A busy client names a new version only once all replicas are due to have it. All times are simulated. */
+class VersionChoiceTest {
+    private final FakeCluster cluster = new FakeCluster();
+    private final TarnClient client = cluster.connect();
+
+    private long read(ReadOptions options) {
+        return cluster.await(client.raw("d").getAllAsync(keys(50), options)).version();
+    }
+
+    private void learn(String nodes) {
+        cluster.nodes(nodes).forEach(node -> node.knownVersion = 2);
+    }
+
+    @BeforeEach
+    void beBusy() {
+        for (int i = 0; i < 300; i++) {
+            read(ReadOptions.DEFAULT);
+        }
+    }
+
+    @Test
+    void noReadIsRefusedOrRepeatedWhileServersHearOfASwap() {
+        long startMs = cluster.loop.nowMs();
+        int calls = cluster.gets("");
+        learn("east-0");
+        cluster.loop.schedule(20, () -> cluster.activate(2));
+        cluster.loop.schedule(200, () -> learn(""));
+        int reads = 1;
+        while (read(ReadOptions.DEFAULT) == 1) {
+            reads++;
+        }
+        assertThat(cluster.loop.nowMs() - startMs).isBetween(VersionChoice.DELAY_MS, VersionChoice.DELAY_MS + 20);
+        // Only the read that was under way as the client moved on may have been made twice.
+        assertThat(cluster.gets("") - calls).isBetween(2 * reads, 2 * reads + 2);
+    }
+
+    @Test
+    void aSessionThatHasSeenItReadsItAtOnce() {
+        learn("");
+        cluster.activate(2);
+        assertThat(read(ReadOptions.in(Session.fromToken(new SessionToken(1, 2, new long[0]).encode()))))
+                .isEqualTo(2);
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(1);
+    }
+
+    @Test
+    void itIsReadAtOnceIfServersHaveDroppedTheOlder() {
+        learn("");
+        cluster.nodes("").forEach(node -> node.oldestVersion = 2);
+        long startMs = cluster.loop.nowMs();
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(2);
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(5);
+    }
+
+    @Test
+    void itIsNamedAtOnceIfTheStateHasDroppedTheOlder() {
+        learn("");
+        cluster.changeDataset(
+                "d",
+                dataset ->
+                        dataset.clearVersions().addVersions(Version.newBuilder().setNumber(2)));
+        cluster.loop.runFor(5);
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(2);
+    }
+
+    @Test
+    void aClientThatHasFallenQuietReadsItAtOnce() {
+        cluster.loop.runFor(1000);
+        learn("");
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(2);
+    }
+
+    @Test
+    void everyClientReadsItOnceAnotherIsToldThatItIsServed() {
+        Admin admin = cluster.connect().admin();
+        learn("");
+        cluster.activate(2);
+        var served = admin.awaitServed("d", 2, Duration.ofSeconds(5));
+        while (!served.isDone()) {
+            read(ReadOptions.DEFAULT);
+        }
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(2);
+    }
+}
