@@ -67,7 +67,7 @@ final class BatchGet {
         this.route = route;
         this.salt = salt;
         deadlineMs = request.deadlineMs();
-        limit = route.limit;
+        limit = route.limits.of(batch);
         heldVersion = heldVersion(route, request.options().heldPush());
         newestVersion = versionFor(route.versions.forNewRead(nowMs));
         read = new VersionRead(newestVersion, batch, cache, nowMs);

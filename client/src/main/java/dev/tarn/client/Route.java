@@ -21,7 +21,7 @@ final class Route {
 
     // These two outlast the route, for as long as the dataset does.
     final VersionChoice versions;
-    final ReadLimit limit;
+    final ReadLimits limits;
 
     Route(
             Dataset dataset,
@@ -29,13 +29,13 @@ final class Route {
             int servers,
             Map<Long, Long> currentAsOfMs,
             VersionChoice versions,
-            ReadLimit limit) {
+            ReadLimits limits) {
         this.dataset = dataset;
         this.replicas = replicas;
         this.servers = servers;
         this.currentAsOfMs = currentAsOfMs;
         this.versions = versions;
-        this.limit = limit;
+        this.limits = limits;
     }
 
     /**

@@ -145,7 +145,7 @@ final class Router {
                 Math.min(atMost, state.getServersCount()),
                 before == null ? Map.of() : history(before, dataset),
                 versions(before, dataset),
-                before == null ? new ReadLimit(loop) : before.limit);
+                before == null ? new ReadLimits(loop) : before.limits);
     }
 
     private VersionChoice versions(@Nullable Route before, Dataset dataset) {

@@ -16,6 +16,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A server or controller whose behaviour a test sets. By default a key's value is "KEY@VERSION". */
@@ -29,6 +30,7 @@ final class FakeNode {
     long workMsPerGet;
 
     double allowedGetsPerSecond = Double.POSITIVE_INFINITY;
+    Predicate<GetRequest> limits = request -> false;
 
     @Nullable
     ErrorCode failure;
@@ -87,6 +89,9 @@ final class FakeNode {
     GetReply answer(GetRequest request) {
         if (request.datasetId() == 0) {
             throw new TarnException(ErrorCode.NOT_FOUND, "No such dataset");
+        }
+        if (limits.test(request)) {
+            throw TarnException.remote(ErrorCode.OVERLOADED, "The prefix is limited");
         }
         if (damaged && request.asStored()) {
             throw new TarnException(ErrorCode.CORRUPT, "An entry is damaged");

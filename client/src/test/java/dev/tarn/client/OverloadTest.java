@@ -1,8 +1,10 @@
 package dev.tarn.client;
 
 import static dev.tarn.client.FakeCluster.keys;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,29 @@ class OverloadTest {
         offer(2400, 6);
         offer(2400, 1);
         assertThat(refusedInMs).isEmpty();
+    }
+
+    @Test
+    void refusalsOfAPopularPrefixHoldNoOtherBack() {
+        cluster.putDataset(
+                2,
+                DatasetSpec.newBuilder()
+                        .setName("d")
+                        .addAllKeyColumns(List.of("member", "item"))
+                        .setPlacingColumns(1));
+        cluster.nodes("").forEach(node -> node.values = (key, version) -> null);
+        cluster.nodes("").forEach(node -> node.limits = request -> request.keys()[0][0] == '0');
+        AtomicInteger reads = new AtomicInteger();
+        nextKeys = () -> {
+            int member = reads.incrementAndGet() % 10 == 0 ? 0 : reads.get();
+            return List.of((member + ",1").getBytes(UTF_8), (member + ",2").getBytes(UTF_8));
+        };
+        offer(2000, 6);
+        int sent = cluster.gets("");
+        offer(2000, 5);
+        assertThat(answeredInMs.size()).isGreaterThan(8_950);
+        assertThat(p99(answeredInMs)).isLessThan(5);
+        assertThat(cluster.gets("") - sent).isLessThan(9_500);
     }
 
     @Test
