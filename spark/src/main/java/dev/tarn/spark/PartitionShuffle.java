@@ -7,6 +7,7 @@ import java.math.RoundingMode;
 import java.util.BitSet;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.Function;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
@@ -42,17 +43,23 @@ record PartitionShuffle(int partitions, int tasks) {
 
     /** The shuffle is Spark SQL's, which has the compact rows and the checksums that an RDD's lacks. */
     JavaRDD<Row> apply(SparkSession spark, JavaRDD<Row> entries, Function<byte[], Integer> partitionOf) {
-        if (!isNeeded()) {
-            return entries;
-        }
+        return isNeeded() ? shuffle(spark, entries, partitionOf).toJavaRDD() : entries;
+    }
+
+    /** Always shuffles, and gives each task its entries in the order of their keys and then their values. */
+    JavaRDD<Row> sorted(SparkSession spark, JavaRDD<Row> entries, Function<byte[], Integer> partitionOf) {
+        return shuffle(spark, entries, partitionOf)
+                .sortWithinPartitions("key", "value")
+                .toJavaRDD();
+    }
+
+    private Dataset<Row> shuffle(SparkSession spark, JavaRDD<Row> entries, Function<byte[], Integer> partitionOf) {
         int[] labels = labels();
         JavaRDD<Row> labelled = entries.map(entry -> RowFactory.create(
                 RowEncoder.key(entry),
                 RowEncoder.value(entry),
                 labels[partitionOf.call(RowEncoder.key(entry)) % labels.length]));
-        return spark.createDataFrame(labelled, ENTRY)
-                .repartition(tasks, col("task"))
-                .toJavaRDD();
+        return spark.createDataFrame(labelled, ENTRY).repartition(tasks, col("task"));
     }
 
     private boolean isNeeded() {

@@ -7,10 +7,12 @@ import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
 import dev.tarn.push.Sample;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.TaskResult;
 import dev.tarn.records.DatasetCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,6 +31,8 @@ record PushWrite(WriteOptions options) implements V1Write {
     /** Tasks that run at a time to fill the sample. Each may bring a whole one to the driver. */
     private static final int SAMPLING_TASKS = 4;
 
+    private static final Duration SERVE_TIMEOUT = Duration.ofMinutes(5);
+
     @Override
     public InsertableRelation toInsertableRelation() {
         return (rows, overwrite) -> {
@@ -46,6 +50,10 @@ record PushWrite(WriteOptions options) implements V1Write {
 
     private void write(Dataset<Row> rows, SparkType type, TarnPush push) {
         PushJob.Option[] sealOptions = options.toSeal();
+        String canary = options.canary();
+        if (canary != null && !push.job.dataset().containsPlacements(canary)) {
+            throw new TarnException(ErrorCode.INVALID, "No region named " + canary + " serves the dataset");
+        }
         boolean confirmed = List.of(sealOptions).contains(PushJob.Option.CONFIRM);
         Map<Schema, String> inputs = Map.of(type.schema(), "The data frame");
         SchemaPlan schemas = new SchemaPlan(push.job.dataset(), inputs);
@@ -57,11 +65,18 @@ record PushWrite(WriteOptions options) implements V1Write {
         try {
             push.job.checkKeyCount(results, sealOptions);
             schemas.register(push.client.admin());
-            push.succeed(await(push.job.commit(results, sealOptions)));
+            PushResult done = await(push.job.commit(results, sealOptions));
+            push.succeed(canary == null ? done : tryIn(canary, push, done));
         } catch (DuplicateKeyException e) {
             Object key = DatasetCodec.of(schemas.dataset()).keys().toJson(e.key());
             throw new TarnException(ErrorCode.INVALID, "The data frame has the key " + key + " more than once", e);
         }
+    }
+
+    private static PushResult tryIn(String region, TarnPush push, PushResult held) {
+        String name = push.job.dataset().getSpec().getName();
+        long version = await(push.client.admin().tryPush(name, held.pushId(), region, SERVE_TIMEOUT));
+        return new PushResult(held.pushId(), version, held.keys(), held.bytes());
     }
 
     /** Spark gives one result for each task, and those attempts alone count. */

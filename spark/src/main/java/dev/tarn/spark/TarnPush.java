@@ -5,11 +5,9 @@ import static dev.tarn.client.TarnClient.await;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,13 +31,12 @@ public final class TarnPush implements AutoCloseable {
     private @Nullable PushResult result;
     private boolean ended;
 
-    TarnPush(String clusterFile, @Nullable String user, @Nullable String region, String dataset, AsOf asOf) {
-        ClusterConfig read = ClusterFile.read(Path.of(clusterFile));
-        this.cluster = user == null ? read : read.asUser(user);
-        this.region = region == null ? cluster.regions().get(0) : region;
+    TarnPush(Target target, AsOf asOf) {
+        this.cluster = target.cluster();
+        this.region = target.region();
         this.client = TarnClient.connect(cluster, this.region);
         try {
-            this.job = await(PushJob.begin(client, dataset, asOf, 0));
+            this.job = await(PushJob.begin(client, target.dataset(), asOf, 0));
         } catch (TarnException e) {
             client.close();
             throw e;
@@ -53,7 +50,7 @@ public final class TarnPush implements AutoCloseable {
 
     /** As a user of a secure cluster, whose files the executors must have at the same paths as the driver. */
     public static TarnPush begin(String clusterFile, @Nullable String user, String region, String dataset) {
-        TarnPush push = new TarnPush(clusterFile, user, region, dataset, AsOf.NOW);
+        TarnPush push = new TarnPush(Target.of(clusterFile, user, region, dataset), AsOf.NOW);
         UNCLAIMED.put(push.id(), push);
         return push;
     }

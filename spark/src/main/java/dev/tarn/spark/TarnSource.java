@@ -2,6 +2,7 @@ package dev.tarn.spark;
 
 import java.util.Map;
 import java.util.Set;
+import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCapability;
@@ -11,12 +12,17 @@ import org.apache.spark.sql.connector.write.LogicalWriteInfo;
 import org.apache.spark.sql.connector.write.SupportsTruncate;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.execution.streaming.Sink;
 import org.apache.spark.sql.sources.DataSourceRegister;
+import org.apache.spark.sql.sources.StreamSinkProvider;
+import org.apache.spark.sql.streaming.OutputMode;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
 
-/** {@code df.write().format("tarn").mode("overwrite")}: pushes a data frame as a new version of a dataset. */
-public final class TarnSource implements TableProvider, DataSourceRegister {
+/** The format "tarn". {@code df.write()} pushes a new version of a dataset, and {@code df.writeStream()} feeds its stream. */
+public final class TarnSource implements TableProvider, StreamSinkProvider, DataSourceRegister {
     @Override
     public String shortName() {
         return "tarn";
@@ -36,6 +42,19 @@ public final class TarnSource implements TableProvider, DataSourceRegister {
     @Override
     public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> properties) {
         return new DatasetTable(schema);
+    }
+
+    @Override
+    public Sink createSink(
+            SQLContext context,
+            scala.collection.immutable.Map<String, String> options,
+            Seq<String> partitionColumns,
+            OutputMode mode) {
+        if (mode.equals(OutputMode.Complete())) {
+            throw new IllegalArgumentException(
+                    "A stream can't delete the rows that a result no longer has: use outputMode(\"update\")");
+        }
+        return new StreamSink(new SinkOptions(new CaseInsensitiveStringMap(CollectionConverters.asJava(options))));
     }
 
     // Spark 4.0 has no other way to state a table's schema than the deprecated one.

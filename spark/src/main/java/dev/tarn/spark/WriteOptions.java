@@ -5,15 +5,17 @@ import dev.tarn.push.PushJob;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
 
 /** The options of a write. A misspelt one is refused, since it might have held a push back. */
 record WriteOptions(CaseInsensitiveStringMap given) {
     static final String PUSH = "push";
 
+    private static final String CANARY = "canary";
     private static final String COMPRESS = "compress";
     private static final String DETERMINISTIC = "deterministic";
     private static final List<String> TO_BEGIN = List.of("cluster", "user", "region", "dataset", "asOf");
-    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, "hold", "confirm");
+    private static final List<String> ALWAYS = List.of(COMPRESS, DETERMINISTIC, CANARY, "hold", "confirm");
 
     WriteOptions {
         boolean begun = given.containsKey(PUSH);
@@ -24,15 +26,18 @@ record WriteOptions(CaseInsensitiveStringMap given) {
                         "This write takes the options " + allowed + " and " + ALWAYS + ", not " + option);
             }
         }
+        if (given.containsKey(CANARY) && given.getBoolean("hold", false)) {
+            throw new IllegalArgumentException("Give hold or canary, not both");
+        }
     }
 
     /** The push that the job has begun, or else a new one. */
     TarnPush push() {
         if (given.containsKey(PUSH)) {
-            return TarnPush.claim(require(PUSH));
+            return TarnPush.claim(given.get(PUSH));
         }
-        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(require("asOf")) : AsOf.DEFAULT;
-        return new TarnPush(require("cluster"), given.get("user"), given.get("region"), require("dataset"), asOf);
+        AsOf asOf = given.containsKey("asOf") ? AsOf.parse(given.get("asOf")) : AsOf.DEFAULT;
+        return new TarnPush(Target.of(given), asOf);
     }
 
     boolean compress() {
@@ -43,17 +48,16 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return given.getBoolean(DETERMINISTIC, false);
     }
 
-    private String require(String option) {
-        String value = given.get(option);
-        if (value == null) {
-            throw new IllegalArgumentException("The tarn format needs the option " + option);
-        }
-        return value;
+    /** The region that is to serve the push on trial. */
+    @Nullable
+    String canary() {
+        return given.get(CANARY);
     }
 
     PushJob.Option[] toSeal() {
         return Arrays.stream(PushJob.Option.values())
-                .filter(option -> given.getBoolean(option.name(), false))
+                .filter(option ->
+                        given.getBoolean(option.name(), false) || (option == PushJob.Option.HOLD && canary() != null))
                 .toArray(PushJob.Option[]::new);
     }
 }

@@ -185,6 +185,26 @@ class SparkWriteIT {
     }
 
     @Test
+    void aCanaryIsServedInItsRegionAlone() {
+        create("trial");
+        writer(spark.range(1).selectExpr("id", "1 n"), "trial").save();
+        Dataset<Row> next = spark.range(1).selectExpr("id", "2 n");
+        assertThatThrownBy(() -> writer(next, "trial").option("canary", "north").save())
+                .hasMessageContaining("north");
+
+        writer(next, "trial").option("canary", "west").save();
+
+        assertThat(cluster.tarn("get", "trial", "0", "--region", "west")
+                        .at("/values/0/n")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(cluster.tarn("get", "trial", "0", "--region", "east")
+                        .at("/values/0/n")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
     void keysAndColumnsConvertAsTheyDoFromFiles() throws IOException {
         create("drift");
         writer(spark.sql("SELECT 1L id, named_struct('score', 1.5D) s, null note"), "drift")

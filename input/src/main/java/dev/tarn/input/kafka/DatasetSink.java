@@ -111,24 +111,7 @@ final class DatasetSink implements TopicFeed.Sink {
 
     @Override
     public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-        try {
-            return CountedWrites.find(client, dataset, changes, fromMs, untilMs);
-        } catch (TarnException e) {
-            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.FORBIDDEN) {
-                throw e;
-            }
-            String doubt = "An earlier run stopped in the middle of a batch, and the log can't tell how much of it was"
-                    + " saved: " + e.getMessage();
-            if (!options.confirm()) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT,
-                        doubt + ". To write its " + changes.size() + " changes again, and perhaps count some twice, add"
-                                + " --confirm",
-                        e);
-            }
-            LOG.warn("{}. Writing it again", doubt);
-            return change -> false;
-        }
+        return CountedWrites.find(client, dataset, changes, fromMs, untilMs, options.confirm());
     }
 
     @Override

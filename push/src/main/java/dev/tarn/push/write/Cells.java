@@ -8,6 +8,7 @@ import dev.tarn.records.Row;
 import dev.tarn.records.Typed;
 import dev.tarn.records.Types;
 import dev.tarn.records.Untyped;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.apache.avro.Schema;
@@ -47,13 +48,13 @@ final class Cells {
 
     /** The items to append to a list of the given type. A cell holds several, or just one. */
     static Object items(Object cell, Schema list) {
-        return isOne(cell, list) ? List.of(cell) : cell;
+        if (cell instanceof Typed typed && depth(typed.type()) < depth(list)) {
+            return new Typed(Schema.createArray(typed.type()), Collections.singletonList(typed.value()));
+        }
+        return cell instanceof Typed || !isOne(cell, list) ? cell : List.of(cell);
     }
 
     private static boolean isOne(Object cell, Schema list) {
-        if (cell instanceof Typed typed) {
-            return depth(typed.type()) < depth(list);
-        }
         if (cell instanceof Untyped text && text.textValue().startsWith("[")) {
             return isOne(Json.parse(text.textValue()), list);
         }

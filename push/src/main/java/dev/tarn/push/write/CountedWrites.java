@@ -1,14 +1,11 @@
 package dev.tarn.push.write;
 
 import static dev.tarn.client.TarnClient.await;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
-import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
@@ -23,10 +20,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads a stretch of a dataset's stream log, to find which of some writes counted. It needs the read right. */
 public final class CountedWrites {
-    private static final long LOG_TIMEOUT_S = 60;
+    private static final Logger LOG = LoggerFactory.getLogger(CountedWrites.class);
     /** Append times can step back where a partition changes its leader. */
     private static final long CLOCK_SLACK_MS = 10_000;
 
@@ -36,28 +35,48 @@ public final class CountedWrites {
         }
     }
 
-    private final TarnClient client;
-    private final Topic topic;
     private final long untilMs;
     private final Set<Label> missing = ConcurrentHashMap.newKeySet();
 
-    private CountedWrites(TarnClient client, Topic topic, long untilMs) {
-        this.client = client;
-        this.topic = topic;
+    private CountedWrites(long untilMs) {
         this.untilMs = untilMs;
     }
 
-    /** Throws NOT_FOUND if that stretch has been trimmed away. */
+    /** @param confirmed if the log can't tell, whether to answer that none counted, or else to throw */
     public static Predicate<Change> find(
+            TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs, boolean confirmed) {
+        try {
+            return search(client, dataset, changes, fromMs, untilMs);
+        } catch (TarnException e) {
+            if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            String doubt = "An earlier run stopped in the middle of a batch, and the log can't tell how much of it was"
+                    + " saved: " + e.getMessage();
+            if (!confirmed) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        doubt + ". To write its " + changes.size() + " changes again, and perhaps count some twice, add"
+                                + " --confirm",
+                        e);
+            }
+            LOG.warn("{}. Writing it again", doubt);
+            return change -> false;
+        }
+    }
+
+    /** Throws NOT_FOUND if that stretch has been trimmed away. */
+    private static Predicate<Change> search(
             TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs) {
         int partitions = dataset.getSpec().getPartitions();
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
-        CountedWrites search = new CountedWrites(client, Topic.stream(dataset), untilMs);
+        Topic topic = Topic.stream(dataset);
+        CountedWrites search = new CountedWrites(untilMs);
         changes.forEach(change -> search.missing.add(Label.of(change)));
         List<Long> ends = await(Cut.take(client, dataset.getSpec().getName())).offsets();
         try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
-            List<Long> firsts = await(log.offsetsAt(search.topic, partitions, fromMs - CLOCK_SLACK_MS));
-            List<Long> starts = await(log.startOffsets(search.topic, partitions));
+            List<Long> firsts = await(log.offsetsAt(topic, partitions, fromMs - CLOCK_SLACK_MS));
+            List<Long> starts = await(log.startOffsets(topic, partitions));
             changes.stream()
                     .map(change -> placement.partition(change.key()))
                     .distinct()
@@ -67,34 +86,17 @@ public final class CountedWrites {
                         if (start > 0 && firsts.get(partition) <= start) {
                             throw new TarnException(ErrorCode.NOT_FOUND, "a push or a checkpoint has trimmed it since");
                         }
-                        search.read(partition, firsts.get(partition), ends.get(partition));
+                        StreamScan.read(
+                                client, dataset, partition, firsts.get(partition), ends.get(partition), search::take);
                     });
         }
         return change -> change.id() != null && !search.missing.contains(Label.of(change));
     }
 
-    private void read(int partition, long from, long to) {
-        try (Log.Cursor cursor = client.log().open(topic, partition, from, LogRecord.NO_EPOCH)) {
-            for (long next = from; next < to; ) {
-                List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), LOG_TIMEOUT_S, SECONDS));
-                if (records.isEmpty()) {
-                    throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer");
-                }
-                records.forEach(this::take);
-                LogRecord last = records.get(records.size() - 1);
-                next = last.appendTimeMs() > untilMs + CLOCK_SLACK_MS ? to : last.offset() + 1;
-            }
+    private boolean take(StreamRecord write, LogRecord logged) {
+        if (AppendWindows.admit(write, logged.appendTimeMs())) {
+            missing.remove(new Label(write.getKey(), write.getId()));
         }
-    }
-
-    private void take(LogRecord record) {
-        try {
-            StreamRecord write = StreamRecord.parseFrom(record.value());
-            if (AppendWindows.admit(write, record.appendTimeMs())) {
-                missing.remove(new Label(write.getKey(), write.getId()));
-            }
-        } catch (InvalidProtocolBufferException ignored) {
-            // The servers skip it too.
-        }
+        return logged.appendTimeMs() <= untilMs + CLOCK_SLACK_MS;
     }
 }

@@ -1,0 +1,68 @@
+package dev.tarn.spark;
+
+import com.google.common.base.Splitter;
+import dev.tarn.push.write.WriteRules;
+import java.util.List;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** The options of a streaming write. A misspelt one is refused, since an amount might then replace a total. */
+record SinkOptions(CaseInsensitiveStringMap given) {
+    private static final List<String> KNOWN = List.of(
+            "cluster",
+            "user",
+            "region",
+            "dataset",
+            "checkpointLocation",
+            "queryName",
+            "merge",
+            "replace",
+            "delete",
+            "deleteIf",
+            "add",
+            "append",
+            "keepLast",
+            "at",
+            "id",
+            "confirm");
+
+    SinkOptions {
+        for (String option : given.keySet()) {
+            if (KNOWN.stream().noneMatch(option::equalsIgnoreCase)) {
+                throw new IllegalArgumentException("This write takes the options " + KNOWN + ", not " + option);
+            }
+        }
+    }
+
+    Target target() {
+        return Target.of(given);
+    }
+
+    String checkpoint() {
+        return Target.require(given, "checkpointLocation");
+    }
+
+    WriteRules rules() {
+        return WriteRules.of(
+                flag("merge"),
+                flag("replace"),
+                flag("delete"),
+                columns("add"),
+                columns("append"),
+                given.getInt("keepLast", 0),
+                given.get("at"),
+                given.get("id"),
+                given.get("deleteIf"));
+    }
+
+    boolean confirm() {
+        return flag("confirm");
+    }
+
+    private boolean flag(String option) {
+        return given.getBoolean(option, false);
+    }
+
+    private List<String> columns(String option) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(given.getOrDefault(option, ""));
+    }
+}

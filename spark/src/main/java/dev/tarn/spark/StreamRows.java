@@ -1,0 +1,104 @@
+package dev.tarn.spark;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import dev.tarn.proto.Dataset;
+import dev.tarn.push.write.Change;
+import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.WriteRules;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Row.Avro;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.unsafe.Platform;
+
+/**
+ * A micro-batch's rows on their way through the shuffle, and their writes.
+ *
+ * <p>When Spark computes a batch again it has the same rows, but perhaps in other tasks and in another order. So a write's
+ * id comes from the batch, the row's content, and how many equal rows came before it. Those all have one key, and so
+ * meet in one task.
+ *
+ * @param batch differs from that of any other batch of any query
+ */
+record StreamRows(Dataset dataset, WriteRules rules, StructType type, String batch) implements Serializable {
+    /** The task and the place in it, by which a key's rows keep their order. */
+    private static final int ORDER_BYTES = 2 * Long.BYTES;
+
+    /** Each is a key, and the row after its order. */
+    Iterator<Row> entries(Iterator<InternalRow> rows) {
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        SparkType avro = SparkType.row(type);
+        UnsafeProjection compact = UnsafeProjection.create(type);
+        int task = TaskContext.getPartitionId();
+        long[] index = {0};
+        return Iterators.transform(rows, row -> {
+            byte[] bytes = compact.apply(row).getBytes();
+            ByteBuffer value = ByteBuffer.allocate(ORDER_BYTES + bytes.length)
+                    .putLong(task)
+                    .putLong(index[0]++)
+                    .put(bytes);
+            return RowFactory.create(toAvro(avro, row).key(codec), value.array());
+        });
+    }
+
+    /** The entries are sorted, and hold all of each key's. */
+    Iterator<Change> changes(Iterator<Row> entries) {
+        Function<Row, List<Change>> writes = new Writes();
+        return Iterators.concat(
+                Iterators.transform(entries, entry -> writes.apply(entry).iterator()));
+    }
+
+    private static Avro toAvro(SparkType type, InternalRow row) {
+        return new Avro((GenericRecord) type.toAvro().apply(row));
+    }
+
+    private final class Writes implements Function<Row, List<Change>> {
+        private final RowWrites writes = new RowWrites(dataset, rules);
+        private final SparkType avro = SparkType.row(type);
+        private final Multiset<HashCode> seen = HashMultiset.create();
+        private byte[] key = {};
+
+        @Override
+        public List<Change> apply(Row entry) {
+            if (!Arrays.equals(key, RowEncoder.key(entry))) {
+                key = RowEncoder.key(entry);
+                seen.clear();
+            }
+            byte[] value = RowEncoder.value(entry);
+            UnsafeRow row = new UnsafeRow(type.size());
+            row.pointTo(value, (long) Platform.BYTE_ARRAY_OFFSET + ORDER_BYTES, value.length - ORDER_BYTES);
+            List<Change> changes = writes.of(key, toAvro(avro, row));
+            return rules.id() == null ? withIds(changes, value) : changes;
+        }
+
+        private List<Change> withIds(List<Change> changes, byte[] value) {
+            HashCode content = Hashing.murmur3_128()
+                    .newHasher()
+                    .putUnencodedChars(batch)
+                    .putBytes(value, ORDER_BYTES, value.length - ORDER_BYTES)
+                    .hash();
+            String row = BaseEncoding.base64().omitPadding().encode(content.asBytes()) + seen.add(content, 1) + "-";
+            List<Change> named = new ArrayList<>(changes.size());
+            changes.forEach(change -> named.add(change.withId(row + named.size())));
+            return named;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tarn.spark;
+
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.WriteRules;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.streaming.Sink;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a dataset's stream from a query, and counts each row once however often Spark tries a task or a batch.
+ *
+ * <p>Each write has an id, by which replicas ignore a repeat for ten minutes. Before an {@link Attempt}, the driver
+ * notes in the checkpoint when its writes can count. An attempt that comes too late for the ids reads that stretch of
+ * the log, and leaves out what counted there. It is Spark's older kind of sink, which alone runs on the driver before a
+ * batch's tasks.
+ */
+final class StreamSink implements Sink {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamSink.class);
+    private static final String QUERY_ID = "sql.streaming.queryId";
+    private static final long RETRY_MS = 1_000;
+    private static final Set<ErrorCode> PASSING =
+            Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+
+    private final Target target;
+    private final WriteRules rules;
+    private final String checkpoint;
+    private final boolean confirmed;
+
+    StreamSink(SinkOptions options) {
+        target = options.target();
+        rules = options.rules();
+        checkpoint = options.checkpoint();
+        confirmed = options.confirm();
+    }
+
+    /** Throws a failure that waiting won't cure. */
+    static void requirePassing(TarnException failure) {
+        if (!PASSING.contains(failure.code()) || Thread.currentThread().isInterrupted()) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public void addBatch(long batchId, Dataset<Row> batch) {
+        SparkSession spark = batch.sparkSession();
+        try {
+            BatchNotes notes = new BatchNotes(checkpoint, spark.sessionState().newHadoopConf(), batchId);
+            if (notes.saved()) {
+                // A query with state must compute each batch, or the next one finds none.
+                batch.queryExecution().toRdd().count();
+                return;
+            }
+            String name = spark.sparkContext().getLocalProperty(QUERY_ID) + "/" + batchId;
+            write(
+                    batch,
+                    new StreamRows(patiently(client -> register(client, batch)), rules, batch.schema(), name),
+                    notes);
+            notes.markSaved();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The dataset with the batch's columns, and without the rest of its state, which tasks don't need. */
+    private dev.tarn.proto.Dataset register(TarnClient client, Dataset<Row> batch) {
+        Schema columns = SparkType.row(batch.schema()).schema();
+        SchemaPlan plan = new SchemaPlan(
+                await(client.admin().describe(target.dataset())),
+                rules.hasOnlyFields() ? Map.of(columns, "The data frame") : Map.of());
+        plan.register(client.admin());
+        return plan.dataset().toBuilder()
+                .clearPlacements()
+                .clearVersions()
+                .clearPushes()
+                .build();
+    }
+
+    private void write(Dataset<Row> batch, StreamRows rows, BatchNotes notes) throws IOException {
+        JavaRDD<Row> entries = batch.queryExecution().toRdd().toJavaRDD().mapPartitions(rows::entries);
+        KeyPlacement placement = KeyPlacement.of(rows.dataset().getSpec());
+        JavaRDD<Row> sorted = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions())
+                .sorted(batch.sparkSession(), entries, placement::partition);
+        Map<Integer, byte[]> unfinished = new HashMap<>();
+        IntStream.range(0, sorted.getNumPartitions()).forEach(task -> unfinished.put(task, new byte[0]));
+        while (!unfinished.isEmpty()) {
+            Attempt attempt = Attempt.startingAt(patiently(
+                    client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli()));
+            Attempt forgotten = attempt.forgotten(notes.attempts()).orElse(null);
+            notes.add(attempt);
+            List<StreamTask.Unfinished> left = Arrays.stream(sorted.mapPartitions(
+                                    new StreamTask(target, rows, attempt, forgotten, confirmed, Map.copyOf(unfinished)))
+                            .collectPartitions(unfinished.keySet().stream()
+                                    .mapToInt(task -> task)
+                                    .toArray()))
+                    .flatMap(List::stream)
+                    .toList();
+            unfinished.clear();
+            left.forEach(task -> unfinished.put(task.task(), task.resumeAt()));
+            if (!left.isEmpty()) {
+                pause(left.get(0).cause());
+            }
+        }
+    }
+
+    /** Waits while the cluster is away, as nothing can be written then. */
+    private <T> T patiently(Function<TarnClient, T> call) {
+        while (true) {
+            try {
+                return Connection.use(target, connection -> call.apply(connection.client()));
+            } catch (TarnException e) {
+                requirePassing(e);
+                pause(String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    private void pause(String cause) {
+        LOG.warn("The batch for {} is not saved yet, and will be tried again: {}", target.dataset(), cause);
+        try {
+            Thread.sleep(RETRY_MS);
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+            // Spark takes a failure with this cause for the end that it asked for.
+            throw new UncheckedIOException(new InterruptedIOException("The query was stopped"));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "tarn[" + target.dataset() + "]";
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tarn.spark;
+
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.ClusterFile;
+import java.io.Serializable;
+import java.nio.file.Path;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/** The dataset that a job writes, and from where. It is read on the driver, so executors need no cluster file. */
+record Target(ClusterConfig cluster, String region, String dataset) implements Serializable {
+    static Target of(CaseInsensitiveStringMap options) {
+        return of(require(options, "cluster"), options.get("user"), options.get("region"), require(options, "dataset"));
+    }
+
+    static Target of(String clusterFile, @Nullable String user, @Nullable String region, String dataset) {
+        ClusterConfig read = ClusterFile.read(Path.of(clusterFile));
+        return new Target(
+                user == null ? read : read.asUser(user),
+                region == null ? read.regions().get(0) : region,
+                dataset);
+    }
+
+    static String require(CaseInsensitiveStringMap options, String option) {
+        String value = options.get(option);
+        if (value == null) {
+            throw new IllegalArgumentException("The tarn format needs the option " + option);
+        }
+        return value;
+    }
+}
