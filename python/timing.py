@@ -20,7 +20,6 @@ from datetime import datetime, timezone
 from typing import Any
 
 import feast
-import hiredis  # noqa: F401  (redis-py would be slower without it, and not say so)
 import numpy as np
 import pandas as pd
 import redis
@@ -196,6 +195,8 @@ def main(url: str, redis_address: str, *words: str) -> None:
     def wanted(*titles: str) -> bool:
         return not words or any(word in title for word in words for title in titles)
 
+    if not redis.utils.HIREDIS_AVAILABLE:
+        sys.exit("Install hiredis: redis-py would be slower without it")
     with ExitStack() as stack:
         port = stack.enter_context(valkey_server())
         gateway, valkey = redis.Redis.from_url(f"redis://{redis_address}"), redis.Redis("127.0.0.1", port)

@@ -1,4 +1,4 @@
-"""The Java build sets TARN_GATEWAY and TARN_COMMAND for the tests that need a real cluster."""
+"""The Java build sets TARN_GATEWAY, TARN_WEST_GATEWAY and TARN_COMMAND for the tests that need a real cluster."""
 
 import json
 import os

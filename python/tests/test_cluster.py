@@ -1,6 +1,9 @@
 """Values through a real gateway."""
 
 import asyncio
+import json
+import os
+import subprocess
 from collections.abc import Callable
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
@@ -147,3 +150,36 @@ def test_a_dataset_is_defined_once_and_dropped(client: tarn.Client) -> None:
     rows.drop()
     with pytest.raises(tarn.TarnError, match="NOT_FOUND"):
         rows.drop()
+
+
+def test_a_held_push_is_read_by_its_id_and_a_canary_in_its_region(client: tarn.Client, create: Create) -> None:
+    name = create(id="long", v={"type": "array", "items": "float"})
+
+    def run(*arguments: str, rows: str = "") -> Any:
+        command = [os.environ["TARN_COMMAND"], "--json", *arguments]
+        return json.loads(subprocess.run(command, input=rows, text=True, stdout=subprocess.PIPE, check=True).stdout)
+
+    rows = client.records(name)
+    run("push", name, "-", rows='{"id": 1, "v": [1]}')
+    held = rows.held(run("push", name, "-", "--hold", rows='{"id": 1, "v": [2]}')["push"])
+    assert held.get(1).value == {"v": [2]}
+    assert held.score([1, 2], "v", [3]).values == [6, None]
+    assert [one.arrays["v"].tolist() for one in client.get_arrays([(rows, [1], None), (held, [1], None)])] == [
+        [[1]],
+        [[2]],
+    ]
+    assert [one.values for one in client.get_many([(held, [1], ["v"]), (rows, [1], None)])] == [
+        [{"v": [2]}],
+        [{"v": [1]}],
+    ]
+    with pytest.raises(tarn.TarnError, match="no session"):
+        held.session().get(1)
+    with pytest.raises(tarn.TarnError, match="16 hexadecimal"):
+        rows.held("latest").get(1)
+
+    version = run("activate", name, "--canary", "west")["version"]
+    with tarn.Client(os.environ["TARN_WEST_GATEWAY"]) as west:
+        traveller = west.records(name).session()
+        assert traveller.get(1).version == version
+    assert rows.get(1).value == {"v": [1]}
+    assert rows.session(traveller.token).get(1).value == {"v": [2]}

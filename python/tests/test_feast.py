@@ -6,11 +6,11 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
 
-import httpx
 import pandas as pd
 import pytest
 
 import tarn
+from tarn._http import Address, Connections, Message, Response
 
 feast = pytest.importorskip("feast")
 
@@ -57,17 +57,17 @@ def test_apply_materialize_read_and_tear_down(
         "name": [None, None, "é"],
     }
     paths = []
-    send = httpx.Client.send
+    send = Connections.send
 
-    def counted(http: httpx.Client, request: httpx.Request, **options: Any) -> httpx.Response:
-        paths.append(request.url.path)
-        return send(http, request, **options)
+    def counted(connections: Connections, address: Address, message: Message) -> Response:
+        paths.append(message.path)
+        return send(connections, address, message)
 
     async def both_ways_in_a_running_loop() -> list[Any]:
         awaited = await store.get_online_features_async(features, entities)
         return [awaited.to_dict(), store.get_online_features(features, entities).to_dict()]
 
-    monkeypatch.setattr(httpx.Client, "send", counted)
+    monkeypatch.setattr(Connections, "send", counted)
     answer = store.get_online_features(features, entities)
     assert answer.to_dict() == expected
     assert answer.to_dict(include_event_timestamps=True)["trips__ts"][0] == NOON.timestamp()

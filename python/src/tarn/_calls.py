@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._errors import TarnError
+from ._http import Message
 from ._types import Add, Append, Arrays, Batch, Delete, Key, Metric, Put, Ranked, Ranking, Record, Set, V, Value, Write
 from ._values import to_base64, to_json
 
@@ -18,6 +19,7 @@ Document = dict[str, Any]
 JSON = "application/json"
 ARROW = "application/vnd.apache.arrow.stream"
 
+_ENCODER = json.JSONEncoder(separators=(",", ":"))
 _ON_THE_DATASET = {"define": "PUT", "drop": "DELETE"}
 # The member by which a gateway's answer is known, where it isn't "session".
 _SESSIONLESS = {"define": "dataset", "drop": "deleted", "cut": "cut"}
@@ -52,23 +54,21 @@ class Request:
     def writes(self) -> bool:
         return self.calls[0].action in ("write", "drop")
 
-    def method(self) -> str:
-        return _ON_THE_DATASET.get(self.calls[0].action, "POST")
+    def message(self) -> Message:
+        first = self.calls[0]
+        return Message(_ON_THE_DATASET.get(first.action, "POST"), self._path(), first.accept, self._content())
 
-    def path(self) -> str:
+    def _path(self) -> str:
         first = self.calls[0]
         action = "" if first.action in _ON_THE_DATASET else f"/{first.action}"
         return "/v1/get" if len(self.calls) > 1 else f"/v1/datasets/{quote(first.dataset, safe='')}{action}"
 
-    def headers(self) -> dict[str, str]:
-        return {"content-type": JSON, "accept": self.calls[0].accept}
-
-    def content(self) -> bytes:
+    def _content(self) -> bytes:
         bodies = [
             _without_none(**call.body, session=token) for call, token in zip(self.calls, self.tokens, strict=True)
         ]
         gets = [{"dataset": call.dataset, **body} for call, body in zip(self.calls, bodies, strict=True)]
-        return json.dumps({"gets": gets} if len(gets) > 1 else bodies[0], separators=(",", ":")).encode()
+        return _ENCODER.encode({"gets": gets} if len(gets) > 1 else bodies[0]).encode()
 
     def replies(self, content: bytes) -> list[Document]:
         """One for each call. Raises ValueError, KeyError or TypeError if it isn't a gateway's answer."""
@@ -93,6 +93,7 @@ class Calls(Generic[V]):
     encode_key: Callable[[Any], Any]
     encode_value: Callable[[Any], Any]
     decode_value: Callable[[Any], V]
+    push: str | None = None
 
     def get(self, key: Key, *, fields: Sequence[str] | None = None) -> Call[Value[V]]:
         return self.get_many([key], fields=fields).then(lambda many: Value(many.values[0], many.version, many.lag_ms))
@@ -191,7 +192,7 @@ class Calls(Generic[V]):
     def _read(self, keys: Iterable[Key], **members: Any) -> Document:
         listed = _listed(keys)
         plain = {int, str}.issuperset(map(type, listed))
-        return {"keys": listed if plain else [self.encode_key(key) for key in listed], **members}
+        return {"keys": listed if plain else [self.encode_key(key) for key in listed], "push": self.push, **members}
 
     def _change(self, write: Write) -> Document:
         if isinstance(write, Put):

@@ -15,25 +15,25 @@ class Credentials:
         self._password_file = Path(password_file)
         self._ca_file = Path(ca_file)
         self._trusted = self._ca_file.read_text()
-        self._tls = ssl.create_default_context(cadata=self._trusted)
+        self.tls = ssl.create_default_context(cadata=self._trusted)
 
     def httpx_options(self) -> dict[str, Any]:
         """For building an httpx client of your own."""
-        return {"verify": self._tls, "auth": self._sign}
+        return {"verify": self.tls, "auth": self._sign}
 
-    def _sign(self, request: httpx.Request) -> httpx.Request:
-        if request.url.scheme != "https":
-            raise ValueError(f"A password is sent only to https:// URLs, not to {request.url}")
+    def authorization(self, url: str) -> str:
+        """The header's value for a request to this gateway."""
+        if not url.startswith("https://"):
+            raise ValueError(f"A password is sent only to https:// URLs, not to {url}")
         trusted = self._ca_file.read_text()
         if trusted != self._trusted:
-            self._tls.load_verify_locations(cadata=trusted)
+            self.tls.load_verify_locations(cadata=trusted)
             self._trusted = trusted
-        request.headers["authorization"] = f"Bearer {self._password_file.read_text().strip()}"
+        password = self._password_file.read_text().strip()
+        if not password.isprintable():
+            raise ValueError(f"{self._password_file} must hold one line, the password")
+        return f"Bearer {password}"
+
+    def _sign(self, request: httpx.Request) -> httpx.Request:
+        request.headers["authorization"] = self.authorization(str(request.url))
         return request
-
-
-def http_options(credentials: Credentials | None, http: object) -> dict[str, Any]:
-    if credentials and http:
-        raise ValueError("Give credentials or http, not both. Build http with **credentials.httpx_options()")
-    login = credentials.httpx_options() if credentials else {}
-    return {"timeout": httpx.Timeout(40.0, connect=2.0), "trust_env": False, **login}

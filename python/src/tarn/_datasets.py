@@ -6,6 +6,7 @@ import asyncio
 import functools
 import threading
 from collections.abc import Callable, Coroutine, Iterable, Sequence
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._calls import Call, Calls, Document, Request, T
@@ -61,8 +62,8 @@ class Exchange(Generic[D]):
 Read = tuple[D, Iterable[Key], Sequence[str] | None]
 
 
-def gets(reads: Iterable[Read[D]], make: Callable[[Calls[Any], Any, Any], Call[Any]]) -> Exchange[D]:
-    parts = [(handle, make(handle._calls, keys, fields)) for handle, keys, fields in reads]
+def gets(reads: Iterable[Read[D]], make: Callable[..., Call[Any]]) -> Exchange[D]:
+    parts = [(handle, make(handle._calls, keys, fields=fields)) for handle, keys, fields in reads]
     sessions = [handle for handle, _ in parts if isinstance(handle, _InSession)]
     if not parts or len(set(sessions)) < len(sessions):
         raise ValueError("Give at least one read, and each session at most once")
@@ -100,6 +101,10 @@ class Dataset(_Handle[V]):
         """Starts a session, or continues the one that gave the token."""
         return Session(self._client, self._calls, token)
 
+    def held(self, push: str) -> Dataset[V]:
+        """The dataset as it would read if this held push were served. Its reads are in no session."""
+        return Dataset(self._client, replace(self._calls, push=push))
+
     get = _blocking(Calls[V].get)
     get_many = _blocking(Calls[V].get_many)
     get_arrays = _blocking(Calls[V].get_arrays)
@@ -136,6 +141,10 @@ class AsyncDataset(_Handle[V]):
     def session(self, token: str | None = None) -> AsyncSession[V]:
         """Starts a session, or continues the one that gave the token."""
         return AsyncSession(self._client, self._calls, token)
+
+    def held(self, push: str) -> AsyncDataset[V]:
+        """The dataset as it would read if this held push were served. Its reads are in no session."""
+        return AsyncDataset(self._client, replace(self._calls, push=push))
 
     get = _awaitable(Calls[V].get)
     get_many = _awaitable(Calls[V].get_many)

@@ -1,16 +1,14 @@
 """Which gateway to ask, and when it is safe to ask another."""
 
+import json
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any
-
-import httpx
 
 from ._calls import Document, Request
 from ._errors import OutcomeUnknownError, TarnError
+from ._http import Address, NoAnswerError, Response
 
-_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # These say nothing against the gateway's next answer.
 _PASSING = ("OVERLOADED", "SESSION_AHEAD")
 _SHORTEST_REST_S = 2.0
@@ -19,7 +17,7 @@ _LONGEST_REST_S = 60.0
 
 @dataclass
 class _Gateway:
-    url: str
+    address: Address
     rest_s: float = 0.0
     rests_until: float = 0.0
 
@@ -37,39 +35,32 @@ class Attempt:
     failures: list[TarnError]
     started: float = field(default_factory=lambda: time.monotonic())
 
-    def arguments(self) -> dict[str, Any]:
-        """Of httpx's `request`."""
-        request = self.request
-        return {
-            "method": request.method(),
-            "url": self.gateway.url + request.path(),
-            "content": request.content(),
-            "headers": request.headers(),
-        }
-
-    def read(self, response: httpx.Response) -> list[Document]:
+    def read(self, response: Response) -> list[Document]:
         try:
-            if response.is_success:
+            if response.status // 100 == 2:
                 replies = self.request.replies(response.content)
                 self.gateway.rest(0)
                 return replies
-            error = response.json()["error"]
+            error = json.loads(response.content)["error"]
             code, message = error["code"], error["message"]
         except (ValueError, KeyError, TypeError):
-            code, message = "INTERNAL", f"HTTP {response.status_code} from {self.gateway.url}: {response.text[:200]!r}"
-        if response.is_client_error and code != "OVERLOADED":
+            code, message = (
+                "INTERNAL",
+                f"HTTP {response.status} from {self.gateway.address.url}: {response.content[:200]!r}",
+            )
+        refused = response.status // 100 == 4
+        if refused and code != "OVERLOADED":
             self.gateway.rest(0)
             raise TarnError(code, message)
-        raise _Failed(code, message, maybe_taken=not response.is_client_error)
+        raise _Failed(code, message, maybe_taken=not refused)
 
     def __enter__(self) -> "Attempt":
         return self
 
     def __exit__(self, kind: object, failure: BaseException | None, trace: object) -> bool:
-        if isinstance(failure, httpx.RequestError):
-            maybe_taken = not isinstance(failure, _NEVER_SENT)
-            code = "OUTCOME_UNKNOWN" if maybe_taken and self.request.writes else "UNAVAILABLE"
-            failure = _Failed(code, f"No answer from {self.gateway.url}: {failure!r}", maybe_taken)
+        if isinstance(failure, NoAnswerError):
+            code = "OUTCOME_UNKNOWN" if failure.maybe_sent and self.request.writes else "UNAVAILABLE"
+            failure = _Failed(code, f"No answer from {self.gateway.address.url}: {failure}", failure.maybe_sent)
         if not isinstance(failure, _Failed):
             return False
         # A gateway that fails slowly is left alone for longer, so that trying it again costs a tenth of the time.
@@ -92,8 +83,8 @@ class Gateways:
     """Nearest first, except that one that has failed rests for a while. Then a single call tries it again."""
 
     def __init__(self, urls: str | Sequence[str]) -> None:
-        self._all = [_Gateway(url.rstrip("/")) for url in ([urls] if isinstance(urls, str) else urls)]
-        if not self._all or not all(gateway.url.startswith(("http://", "https://")) for gateway in self._all):
+        self._all = [_Gateway(Address(url)) for url in ([urls] if isinstance(urls, str) else urls)]
+        if not self._all:
             raise ValueError(f"Expected one or more gateway URLs such as http://host:port, not {urls!r}")
 
     def attempts(self, request: Request) -> Iterator[Attempt]:

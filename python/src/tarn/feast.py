@@ -7,6 +7,7 @@ encoding of its value, so every type comes back exactly.
 import asyncio
 import os
 import time
+from binascii import a2b_base64
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
@@ -20,7 +21,7 @@ from feast.infra.supported_async_methods import SupportedAsyncMethods
 from feast.protos.feast.types.Value_pb2 import Value
 from feast.repo_config import FeastConfigBaseModel, RepoConfig
 
-from . import Client, Credentials, Put, Session, TarnError
+from . import Client, Credentials, Put, Record, Session, TarnError
 
 T = TypeVar("T")
 Row = tuple[datetime | None, dict[str, Value] | None]
@@ -72,10 +73,11 @@ class TarnOnlineStore(OnlineStore):
     def __init__(self) -> None:
         self._clients: dict[int, Client] = {}
         self._written: dict[str, tuple[Session[Any], float]] = {}
+        self._stored_views: set[tuple[str, str]] = set()
 
     def __getstate__(self) -> dict[str, Any]:
         """Feast's compute engines send the store to their workers."""
-        return {"_clients": {}, "_written": {}}
+        return {"_clients": {}, "_written": {}, "_stored_views": set()}
 
     @property
     def async_supported(self) -> SupportedAsyncMethods:
@@ -126,9 +128,11 @@ class TarnOnlineStore(OnlineStore):
         await gathering.fetched
         return read.rows
 
-    def get_online_features(self, *args: Any, **kwargs: Any) -> Any:
-        """Goes through Feast's async path, which alone asks for all views before it needs the first answer."""
-        return _finish(self._gather(True, *args, **kwargs))
+    def get_online_features(self, config: RepoConfig, features: Any, *args: Any, **kwargs: Any) -> Any:
+        """Several views go through Feast's async path, which alone asks for all before it needs the first answer."""
+        if self._is_one_stored_view(config, features):
+            return super().get_online_features(config, features, *args, **kwargs)
+        return _finish(self._gather(True, config, features, *args, **kwargs))
 
     async def get_online_features_async(self, *args: Any, **kwargs: Any) -> Any:
         return await self._gather(False, *args, **kwargs)
@@ -137,6 +141,13 @@ class TarnOnlineStore(OnlineStore):
         if client := self._clients.pop(os.getpid(), None):
             self._written.clear()
             client.close()
+
+    def _is_one_stored_view(self, config: RepoConfig, features: Any) -> bool:
+        """A view that is computed on demand may draw on many, and is never read itself."""
+        if not isinstance(features, list):
+            return False
+        views = {feature.partition(":")[0] for feature in features}
+        return len(views) == 1 and (config.project, *views) in self._stored_views
 
     async def _gather(self, may_block: bool, /, *args: Any, **kwargs: Any) -> Any:
         outer = _gathering.set(_Gathering(may_block))
@@ -154,10 +165,11 @@ class TarnOnlineStore(OnlineStore):
 
     def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
         client = self._client(config)
+        self._stored_views.update((config.project, read.view.name) for read in reads)
         for call in _calls(reads):
             gets = [(self._reader(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
-            for (read, _), table in zip(call, client.get_tables(gets), strict=True):
-                read.rows.extend(_rows(table, read.features))
+            for (read, _), batch in zip(call, client.get_many(gets), strict=True):
+                read.rows.extend([_row(record, read.features) for record in batch.values])
 
     def _reader(self, config: RepoConfig, view: Any) -> Any:
         """It shows what this process has just written."""
@@ -246,14 +258,12 @@ def _calls(reads: list[_Read]) -> Iterator[list[tuple[_Read, list[bytes]]]]:
         yield call
 
 
-def _rows(table: Any, features: list[str]) -> Iterator[Row]:
-    columns = table.to_pydict()
-    for index, micros in enumerate(columns[_TIME]):
-        if micros is None:
-            yield None, None
-        else:
-            values = {name: Value.FromString(data) for name in features if (data := columns[name][index]) is not None}
-            yield _EPOCH + timedelta(microseconds=micros), values
+def _row(record: Record | None, features: list[str]) -> Row:
+    """Rows come as JSON, which is faster than Arrow where each value must become an object anyway."""
+    if record is None:
+        return None, None
+    values = {name: Value.FromString(a2b_base64(text)) for name in features if (text := record[name]) is not None}
+    return _EPOCH + timedelta(microseconds=record[_TIME]), values
 
 
 def _batches(config: RepoConfig, data: list[Any]) -> Iterator[list[Put]]:

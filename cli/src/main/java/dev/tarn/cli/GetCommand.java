@@ -2,11 +2,11 @@ package dev.tarn.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.GetDocument;
 import dev.tarn.records.Json;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,15 +39,15 @@ final class GetCommand extends Subcommand {
 
     @Override
     void run() {
-        if (push != null && (token != null || !push.matches("(?!0+$)\\p{XDigit}{16}"))) {
-            throw wrongUsage("--push takes an id as `tarn versions` shows it, and no --session");
+        if (push != null && token != null) {
+            throw wrongUsage("Give --push or --session, not both");
         }
-        Session session = token == null ? new Session() : Session.fromToken(token);
+        String held = push;
+        ReadOptions options = held == null
+                ? ReadOptions.in(token == null ? new Session() : Session.fromToken(token))
+                : checkUsage(() -> GetDocument.heldPush(held));
         try (TarnClient client = connect()) {
-            GetDocument answer = push == null
-                    ? GetDocument.read(client, name, keys, fields, session)
-                    : GetDocument.readHeld(client, name, keys, fields, HexFormat.fromHexDigitsToLong(push));
-            print(new String(Json.write(answer), UTF_8));
+            print(new String(Json.write(GetDocument.read(client, name, keys, fields, options)), UTF_8));
         }
     }
 }

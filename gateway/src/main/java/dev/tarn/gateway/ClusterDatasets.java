@@ -27,7 +27,7 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
 
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
-            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
         return client.raw(dataset)
                 .getAllAsync(
                         current -> {
@@ -39,7 +39,7 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
                             return keys.apply(codec.keys());
                         },
                         view,
-                        ReadOptions.in(session));
+                        options);
     }
 
     @Override

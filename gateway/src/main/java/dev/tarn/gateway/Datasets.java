@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The reads and writes of a gateway's callers. Both protocols go through it. */
 interface Datasets {
     CompletableFuture<ReadResult<byte[]>> read(
-            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session);
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options);
 
     /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
     CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);

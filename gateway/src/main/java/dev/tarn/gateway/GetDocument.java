@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.ImmutableMap;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
-import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.protocol.get.View;
@@ -15,6 +14,7 @@ import dev.tarn.records.ValueCodec;
 import dev.tarn.records.ValueReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,36 +24,32 @@ import org.jspecify.annotations.Nullable;
 public final class GetDocument implements Json.Content {
     private final ReadResult<byte[]> result;
     private final @Nullable List<String> fields;
-    private final Session session;
+    private final ReadOptions options;
 
-    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, Session session) {
+    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, ReadOptions options) {
         this.result = result;
         this.fields = fields;
-        this.session = session;
+        this.options = options;
     }
 
     /** Reads keys that are given as text. Without fields, it reads whole values. */
     public static GetDocument read(
-            TarnClient client, String dataset, List<String> keys, @Nullable List<String> fields, Session session) {
+            TarnClient client, String dataset, List<String> keys, @Nullable List<String> fields, ReadOptions options) {
         return TarnClient.await(read(
                 new ClusterDatasets(client),
                 dataset,
                 codec -> keys.stream().map(codec::fromText).toList(),
                 fields,
-                session));
+                options));
     }
 
-    /** The same from a held push, which is in no session. */
-    public static GetDocument readHeld(
-            TarnClient client, String dataset, List<String> keys, @Nullable List<String> fields, long pushId) {
-        ReadResult<byte[]> result = TarnClient.await(client.raw(dataset)
-                .getAllAsync(
-                        current -> keys.stream()
-                                .map(DatasetCodec.of(current).keys()::fromText)
-                                .toList(),
-                        fields == null ? null : new View.Fields(fields),
-                        ReadOptions.ofHeldPush(pushId)));
-        return new GetDocument(result, fields, new Session());
+    /** For a held push, by its id as `tarn versions` shows it. */
+    public static ReadOptions heldPush(String id) {
+        if (!id.matches("(?!0+$)\\p{XDigit}{16}")) {
+            throw Inputs.invalid(
+                    "A push's id has 16 hexadecimal digits, as `tarn versions` shows it, unlike " + Inputs.quote(id));
+        }
+        return ReadOptions.ofHeldPush(HexFormat.fromHexDigitsToLong(id));
     }
 
     static CompletableFuture<GetDocument> read(
@@ -61,15 +57,15 @@ public final class GetDocument implements Json.Content {
             String dataset,
             Function<KeyCodec, List<byte[]>> keys,
             @Nullable List<String> fields,
-            Session session) {
-        return datasets.read(dataset, keys, fields == null ? null : new View.Fields(fields), session)
-                .thenApply(result -> new GetDocument(result, fields, session));
+            ReadOptions options) {
+        return datasets.read(dataset, keys, fields == null ? null : new View.Fields(fields), options)
+                .thenApply(result -> new GetDocument(result, fields, options));
     }
 
     @Override
     public void writeTo(JsonGenerator json) throws IOException {
         ValueReader reader = reader(result, fields);
-        start(result, session, json);
+        start(result, options, json);
         json.writeArrayFieldStart("values");
         for (byte[] value : result.values()) {
             if (value == null) {
@@ -93,7 +89,7 @@ public final class GetDocument implements Json.Content {
                 ImmutableMap.of(
                         "version", Long.toString(result.version()),
                         "lag_ms", Long.toString(result.lagMs()),
-                        "session", session.token()));
+                        "session", token(options)));
     }
 
     static ValueReader reader(ReadResult<byte[]> result, @Nullable List<String> fields) {
@@ -102,10 +98,15 @@ public final class GetDocument implements Json.Content {
     }
 
     /** Opens the answer to any read. */
-    static void start(ReadResult<byte[]> result, Session session, JsonGenerator json) throws IOException {
+    static void start(ReadResult<byte[]> result, ReadOptions options, JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeNumberField("version", result.version());
         json.writeNumberField("lag_ms", result.lagMs());
-        json.writeStringField("session", session.token());
+        json.writeStringField("session", token(options));
+    }
+
+    /** A held push is read in no session. */
+    private static String token(ReadOptions options) {
+        return options.session() == null ? "" : options.session().token();
     }
 }

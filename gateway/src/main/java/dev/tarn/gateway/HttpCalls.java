@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
 import dev.tarn.protocol.Limits;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 /** The HTTP calls that read and write, from the body of a request to the content of its answer. */
 record HttpCalls(Datasets datasets) {
     CompletableFuture<GetDocument> get(String dataset, JsonNode json) {
-        return prepareGet(dataset, new JsonObject(json, "keys", "fields", "session"))
+        return prepareGet(dataset, new JsonObject(json, "keys", "fields", "push", "session"))
                 .get();
     }
 
@@ -31,7 +32,7 @@ record HttpCalls(Datasets datasets) {
                 items.stream().mapToLong(item -> item.path("keys").size()).sum(),
                 Inputs.KEYS_IN_ALL_GETS);
         List<Supplier<CompletableFuture<GetDocument>>> gets = each("gets", items, item -> {
-            JsonObject body = new JsonObject(item, "dataset", "keys", "fields", "session");
+            JsonObject body = new JsonObject(item, "dataset", "keys", "fields", "push", "session");
             return prepareGet(body.text("dataset"), body);
         });
         List<CompletableFuture<GetDocument>> sent =
@@ -41,15 +42,15 @@ record HttpCalls(Datasets datasets) {
     }
 
     CompletableFuture<Json.Content> score(String dataset, JsonNode json) {
-        JsonObject body = new JsonObject(json, "keys", "field", "query", "metric", "top_k", "session");
+        JsonObject body = new JsonObject(json, "keys", "field", "query", "metric", "top_k", "push", "session");
         List<JsonNode> keys = body.array("keys");
         View view =
                 Inputs.score(body.text("field"), body.has("metric") ? body.text("metric") : "dot", body.get("query"));
         Integer topK = body.has("top_k") ? body.count("top_k") : null;
-        Session session = session(body);
-        return datasets.read(dataset, codec -> each("keys", keys, codec::fromJson), view, session)
+        ReadOptions options = options(body);
+        return datasets.read(dataset, codec -> each("keys", keys, codec::fromJson), view, options)
                 .thenApply(result -> out -> {
-                    GetDocument.start(result, session, out);
+                    GetDocument.start(result, options, out);
                     if (topK == null) {
                         out.writeObjectField("scores", Scores.of(result).values());
                     } else {
@@ -77,8 +78,8 @@ record HttpCalls(Datasets datasets) {
     private Supplier<CompletableFuture<GetDocument>> prepareGet(String dataset, JsonObject body) {
         List<JsonNode> keys = body.array("keys");
         List<String> fields = body.has("fields") ? body.texts("fields") : null;
-        Session session = session(body);
-        return () -> GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, session);
+        ReadOptions options = options(body);
+        return () -> GetDocument.read(datasets, dataset, codec -> each("keys", keys, codec::fromJson), fields, options);
     }
 
     private static void writeTop(List<Scores.Ranked> top, List<JsonNode> keys, JsonGenerator out) throws IOException {
@@ -91,6 +92,13 @@ record HttpCalls(Datasets datasets) {
             out.writeEndObject();
         }
         out.writeEndArray();
+    }
+
+    private static ReadOptions options(JsonObject body) {
+        if (body.has("push") && body.has("session")) {
+            throw Inputs.invalid("A held push is read in no session");
+        }
+        return body.has("push") ? GetDocument.heldPush(body.text("push")) : ReadOptions.in(session(body));
     }
 
     private static Session session(JsonObject body) {

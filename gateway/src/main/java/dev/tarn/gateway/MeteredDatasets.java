@@ -1,5 +1,6 @@
 package dev.tarn.gateway;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datasets {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
-            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
-        return datasets.read(dataset, keys, view, session).thenApply(result -> {
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return datasets.read(dataset, keys, view, options).thenApply(result -> {
             long bytes = 0;
             for (byte[] value : result.values()) {
                 bytes += value == null ? 0 : value.length;

@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements Datasets {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
-            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, Session session) {
-        return require(Right.READ, dataset).thenCompose(_ -> datasets.read(dataset, keys, view, session));
+            String dataset, Function<KeyCodec, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
+        return require(Right.READ, dataset).thenCompose(_ -> datasets.read(dataset, keys, view, options));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tarn.gateway;
 
 import com.google.common.collect.Lists;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.gateway.RedisRead.Found;
@@ -56,7 +57,7 @@ record RedisReads(Datasets datasets, RedisSessions sessions) {
                                 .map(key -> key.encode(codec))
                                 .toList(),
                         source.view(),
-                        session)
+                        ReadOptions.in(session))
                 .thenAccept(result -> batch.found().complete(found(result, source.view(), session)));
     }
 

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
@@ -57,7 +58,7 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
-            String name, Function<KeyCodec, List<byte[]>> keys, View view, Session session) {
+            String name, Function<KeyCodec, List<byte[]>> keys, View view, ReadOptions options) {
         return CompletableFuture.supplyAsync(() -> lookUp(name, keys, view), soon());
     }
 

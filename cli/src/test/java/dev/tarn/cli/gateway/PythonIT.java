@@ -27,6 +27,7 @@ class PythonIT {
         ProcessBuilder pytest = cluster.command();
         pytest.environment().put("TARN_COMMAND", pytest.command().getFirst());
         pytest.environment().put("TARN_GATEWAY", cluster.gateway("east").toString());
+        pytest.environment().put("TARN_WEST_GATEWAY", cluster.gateway("west").toString());
         pytest.command("python3", "-m", "pytest", "-q", "--tb=short", file)
                 .directory(REPOSITORY.resolve("python").toFile());
         assertThat(run(pytest)).contains(" passed").doesNotContain(" skipped");

@@ -1,0 +1,290 @@
+"""HTTP/1.1 over kept connections. A general client takes longer for one request than a gateway does for 500 keys."""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import functools
+import os
+import select
+import socket
+import ssl
+import threading
+import time
+from collections import defaultdict, deque
+from contextlib import suppress
+from typing import Generic, NamedTuple, TypeVar, cast
+from urllib.parse import unquote, urlsplit
+
+import httptools
+import httpx
+
+from ._credentials import Credentials
+
+CONNECT_S = 2.0
+_KEEP_S = 5.0
+_READ_BYTES = 256 << 10
+_ASYNC_CONNECTIONS = 100
+
+
+@functools.cache
+def _public_tls() -> ssl.SSLContext:
+    return httpx.create_ssl_context(trust_env=False)
+
+
+class Address:
+    """A gateway's URL, in its parts."""
+
+    def __init__(self, url: str) -> None:
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ValueError(f"Expected a gateway's URL such as http://host:port, not {url!r}")
+        self.url = url.rstrip("/")
+        self.secure = parts.scheme == "https"
+        self.host = parts.hostname
+        self.port = parts.port or (443 if self.secure else 80)
+        self.authority = parts.netloc.rpartition("@")[2]
+        self.prefix = parts.path.rstrip("/")
+        login = unquote(f"{parts.username}:{parts.password or ''}").encode()
+        self.authorization = None if parts.username is None else f"Basic {base64.b64encode(login).decode()}"
+
+
+class Message(NamedTuple):
+    """A request, whose body is JSON."""
+
+    method: str
+    path: str
+    accept: str
+    content: bytes
+
+
+class Response(NamedTuple):
+    status: int
+    content: bytes
+
+
+class NoAnswerError(Exception):
+    def __init__(self, cause: BaseException, *, maybe_sent: bool) -> None:
+        super().__init__(repr(cause))
+        self.maybe_sent = maybe_sent
+
+
+class _Answer:
+    """Parses one response. The `on_` methods are the parser's callbacks."""
+
+    def __init__(self) -> None:
+        self.keep_alive = False
+        self._pieces: list[bytes] = []
+        self._status = 0
+        self.on_body = self._pieces.append
+        self._parser = httptools.HttpResponseParser(self)
+
+    def on_message_complete(self) -> None:
+        self._status = self._parser.get_status_code()
+        self.keep_alive = self._parser.should_keep_alive()
+
+    def feed(self, data: bytes | memoryview) -> Response | None:
+        """No data is the connection's end."""
+        if not data:
+            raise ConnectionError("The connection was closed")
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            raise ConnectionError(f"Not HTTP: {error}") from None
+        if not self._status:
+            return None
+        content = b"".join(self._pieces)
+        # The parser refers to this object, so the pieces would wait for the collector.
+        self._pieces.clear()
+        return Response(self._status, content)
+
+
+class _Socket:
+    def __init__(self, connected: socket.socket) -> None:
+        self._socket = connected
+        self._buffer = memoryview(bytearray(_READ_BYTES))
+
+    def exchange(self, request: bytes, answer: _Answer) -> Response:
+        # A gateway may refuse a request before it has read it all, and says why.
+        with suppress(ConnectionError):
+            self._socket.sendall(request)
+        while not (response := answer.feed(self._buffer[: self._socket.recv_into(self._buffer)])):
+            pass
+        return response
+
+    def is_open(self) -> bool:
+        """An idle connection has something to read only once it has been closed."""
+        if not hasattr(select, "poll"):
+            return not select.select([self._socket], [], [], 0)[0]
+        poll = select.poll()
+        poll.register(self._socket, select.POLLIN)
+        return not poll.poll(0)
+
+    def close(self) -> None:
+        self._socket.close()
+
+
+class _Stream(asyncio.Protocol):
+    _transport: asyncio.Transport
+    _awaited: tuple[_Answer, asyncio.Future[Response]] | None = None
+
+    async def exchange(self, request: bytes, answer: _Answer, timeout_s: float) -> Response:
+        loop = asyncio.get_running_loop()
+        response: asyncio.Future[Response] = loop.create_future()
+        self._awaited = answer, response
+        timer = loop.call_later(timeout_s, self._fail, TimeoutError("timed out"))
+        try:
+            self._transport.write(request)
+            return await response
+        finally:
+            timer.cancel()
+            self._awaited = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        if not self._awaited or self._awaited[1].done():
+            return self.close()
+        try:
+            if response := self._awaited[0].feed(data):
+                self._awaited[1].set_result(response)
+        except ConnectionError as error:
+            self._fail(error)
+
+    def connection_lost(self, failure: Exception | None) -> None:
+        self._fail(ConnectionError(failure or "The connection was closed"))
+
+    def is_open(self) -> bool:
+        return not self._transport.is_closing()
+
+    def close(self) -> None:
+        # Its loop may have been closed first.
+        with suppress(RuntimeError):
+            self._transport.abort()
+
+    def _fail(self, error: OSError) -> None:
+        if self._awaited and not self._awaited[1].done():
+            self._awaited[1].set_exception(error)
+
+
+C = TypeVar("C", _Socket, _Stream)
+
+
+class _Pool(Generic[C]):
+    """All that doesn't depend on how one waits."""
+
+    def __init__(self, credentials: Credentials | None, timeout_s: float) -> None:
+        self._credentials = credentials
+        self._timeout_s = timeout_s
+        self._lock = threading.Lock()
+        self._process = os.getpid()
+        self._closed = False
+        # Each with the time of its last answer, oldest first.
+        self._idle: dict[Address, deque[tuple[float, C]]] = defaultdict(deque)
+
+    def _encode(self, address: Address, message: Message) -> bytes:
+        authorization = self._credentials.authorization(address.url) if self._credentials else address.authorization
+        login = f"authorization: {authorization}\r\n" if authorization else ""
+        head = (
+            f"{message.method} {address.prefix}{message.path} HTTP/1.1\r\nhost: {address.authority}\r\n{login}"
+            f"accept: {message.accept}\r\ncontent-type: application/json\r\ncontent-length: {len(message.content)}"
+        )
+        return b"%b\r\n\r\n%b" % (head.encode(), message.content)
+
+    def _tls(self) -> ssl.SSLContext:
+        return self._credentials.tls if self._credentials else _public_tls()
+
+    def _take(self, address: Address) -> C | None:
+        if self._closed:
+            raise RuntimeError("The client is closed")
+        if self._process != os.getpid():
+            # A forked process must not share its parent's connections.
+            self._process, self._lock, self._idle = os.getpid(), threading.Lock(), defaultdict(deque)
+        with self._lock:
+            idle = self._idle[address]
+            while idle and time.monotonic() - idle[0][0] > _KEEP_S:
+                idle.popleft()[1].close()
+            while idle:
+                connection = idle.pop()[1]
+                if connection.is_open():
+                    return connection
+                connection.close()
+        return None
+
+    def _give_back(self, address: Address, connection: C, answer: _Answer) -> None:
+        with self._lock:
+            if answer.keep_alive and not self._closed:
+                self._idle[address].append((time.monotonic(), connection))
+            else:
+                connection.close()
+
+    def _close(self) -> None:
+        with self._lock:
+            self._closed = True
+            for idle in self._idle.values():
+                while idle:
+                    idle.pop()[1].close()
+
+
+class Connections(_Pool[_Socket]):
+    """One for each thread that is waiting for an answer."""
+
+    def send(self, address: Address, message: Message) -> Response:
+        request, answer = self._encode(address, message), _Answer()
+        connection = self._take(address) or self._connect(address)
+        try:
+            return connection.exchange(request, answer)
+        except OSError as error:
+            raise NoAnswerError(error, maybe_sent=True) from error
+        finally:
+            self._give_back(address, connection, answer)
+
+    def close(self) -> None:
+        self._close()
+
+    def _connect(self, address: Address) -> _Socket:
+        try:
+            connected = socket.create_connection((address.host, address.port), CONNECT_S)
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if address.secure:
+                connected = self._tls().wrap_socket(connected, server_hostname=address.host)
+        except OSError as error:
+            raise NoAnswerError(error, maybe_sent=False) from error
+        connected.settimeout(self._timeout_s)
+        return _Socket(connected)
+
+
+class AsyncConnections(_Pool[_Stream]):
+    """Tasks beyond a gateway's share of connections wait for one."""
+
+    def __init__(self, credentials: Credentials | None, timeout_s: float) -> None:
+        super().__init__(credentials, timeout_s)
+        self._places: dict[Address, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(_ASYNC_CONNECTIONS))
+
+    async def send(self, address: Address, message: Message) -> Response:
+        request, answer = self._encode(address, message), _Answer()
+        deadline = time.monotonic() + self._timeout_s
+        async with self._places[address]:
+            if time.monotonic() >= deadline:
+                raise NoAnswerError(TimeoutError("No connection came free"), maybe_sent=False)
+            connection = self._take(address) or await self._connect(address)
+            try:
+                return await connection.exchange(request, answer, self._timeout_s)
+            except OSError as error:
+                raise NoAnswerError(error, maybe_sent=True) from error
+            finally:
+                self._give_back(address, connection, answer)
+
+    async def close(self) -> None:
+        self._close()
+        # A transport closes its socket in the loop's next turn.
+        await asyncio.sleep(0)
+
+    async def _connect(self, address: Address) -> _Stream:
+        tls = self._tls() if address.secure else None
+        connecting = asyncio.get_running_loop().create_connection(_Stream, address.host, address.port, ssl=tls)
+        try:
+            return (await asyncio.wait_for(connecting, CONNECT_S))[1]
+        except (OSError, asyncio.TimeoutError) as error:
+            raise NoAnswerError(error, maybe_sent=False) from error

@@ -1,0 +1,147 @@
+"""The client's own connections, blocking and async, against a scripted server on a real socket."""
+
+import asyncio
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+import pytest
+
+import tarn
+
+BODY = b'{"version":1,"lag_ms":0,"session":"s","values":[{"n":%d}]}'
+CLOSE, SILENCE = b"close", b"silence"
+Run = Callable[..., Any]
+
+
+def ok(n: int = 1, headers: bytes = b"") -> bytes:
+    return b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n%b\r\n%b" % (len(BODY % n), headers, BODY % n)
+
+
+class Server:
+    """Answers each request with the next step of its script: pieces to send, and perhaps a close."""
+
+    def __init__(self) -> None:
+        self.listener = socket.create_server(("127.0.0.1", 0), backlog=256)
+        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+        self.script: list[list[bytes]] = []
+        self.heads: list[str] = []
+        self.connections = 0
+        self.closed = threading.Event()
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self) -> None:
+        with suppress(OSError):
+            while True:
+                connection = self.listener.accept()[0]
+                self.connections += 1
+                threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+
+    def _serve(self, connection: socket.socket) -> None:
+        with suppress(OSError), connection, connection.makefile("rb") as requests:
+            pieces: list[bytes] = []
+            while CLOSE not in pieces and (first := requests.readline()):
+                head = first + b"".join(iter(requests.readline, b"\r\n"))
+                self.heads.append(head.decode())
+                requests.read(int(head.rpartition(b"content-length: ")[2]))
+                pieces = self.script.pop(0)
+                for piece in pieces:
+                    if piece not in (CLOSE, SILENCE):
+                        connection.sendall(piece)
+        self.closed.set()
+
+
+@pytest.fixture
+def server() -> Iterator[Server]:
+    started = Server()
+    yield started
+    started.listener.close()
+
+
+@pytest.fixture(params=["blocking", "async"])
+def connect(request: pytest.FixtureRequest) -> Iterator[Callable[..., Run]]:
+    """Makes a client, as a function from a method's name and arguments to its result."""
+    loop = asyncio.new_event_loop()
+    clients: list[Any] = []
+
+    def finish(result: Any) -> Any:
+        if request.param == "blocking":
+            return result
+        loop.run_until_complete(asyncio.sleep(0.01))
+        return loop.run_until_complete(result)
+
+    def make(*urls: str, **options: Any) -> Run:
+        clients.append((tarn.Client if request.param == "blocking" else tarn.AsyncClient)(urls, **options))
+        dataset = clients[-1].records("d")
+        return lambda method, *arguments: finish(getattr(dataset, method)(*arguments))
+
+    yield make
+    for client in clients:
+        finish(client.close())
+    loop.close()
+
+
+def test_answers_in_pieces_or_chunks_share_one_connection(server: Server, connect: Callable[..., Run]) -> None:
+    chunks = b"".join(b"%x\r\n%b\r\n" % (len(part), part) for part in ((BODY % 2)[:9], (BODY % 2)[9:], b""))
+    server.script = [
+        [bytes([byte]) for byte in ok(1)],
+        [b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n", chunks],
+    ]
+    run = connect(server.url)
+    assert [run("get", 1).value, run("get", 1).value] == [{"n": 1}, {"n": 2}]
+    assert server.connections == 1
+
+
+@pytest.mark.parametrize("headers", [b"", b"connection: close\r\n"])
+def test_a_write_avoids_a_connection_that_was_closed(
+    server: Server, connect: Callable[..., Run], headers: bytes
+) -> None:
+    server.script = [[ok(1, headers), CLOSE], [ok()]]
+    run = connect(server.url)
+    run("get", 1)
+    server.closed.wait()
+    run("delete", 1)
+    assert server.connections == 2
+
+
+@pytest.mark.parametrize("answer", [[CLOSE], [ok()[:-3], CLOSE], [b"-ERR not HTTP\r\n"], [SILENCE], [ok(7)[:-3]]])
+def test_a_write_without_a_whole_answer_is_in_doubt(
+    server: Server, connect: Callable[..., Run], answer: list[bytes]
+) -> None:
+    server.script = [answer, [ok(2)]]
+    run = connect(server.url, timeout=1)
+    with pytest.raises(tarn.OutcomeUnknownError):
+        run("delete", 1)
+    assert run("get", 1).value == {"n": 2}
+    assert (len(server.heads), server.connections) == (2, 2)
+
+
+def test_a_write_moves_on_from_a_gateway_that_takes_no_connection(server: Server, connect: Callable[..., Run]) -> None:
+    server.script = [[ok()]]
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        connect(f"http://127.0.0.1:{deaf.getsockname()[1]}", server.url)("delete", 1)
+
+
+def test_a_url_may_have_a_login_and_a_path(server: Server, connect: Callable[..., Run]) -> None:
+    server.script = [[ok()]]
+    connect(server.url.replace("//", "//ann:p%40ss@") + "/tarn/")("get", 1)
+    assert server.heads[0].startswith("POST /tarn/v1/datasets/d/get HTTP/1.1")
+    assert "authorization: Basic YW5uOnBAc3M=" in server.heads[0]
+
+
+def test_many_tasks_share_a_bounded_number_of_connections_and_a_cancelled_one_spoils_none(server: Server) -> None:
+    server.script = [[SILENCE]] + [[ok(2)]] * 500
+
+    async def read() -> list[Any]:
+        async with tarn.AsyncClient(server.url) as client:
+            cancelled = asyncio.ensure_future(client.records("d").get(1))
+            while len(server.script) > 500:
+                await asyncio.sleep(0.01)
+            cancelled.cancel()
+            return [answer.value for answer in await asyncio.gather(*(client.records("d").get(1) for _ in range(500)))]
+
+    assert asyncio.run(read()) == [{"n": 2}] * 500
+    assert server.connections <= 101
