@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             LocalCommand.class,
             DatasetCommand.class,
             GetCommand.class,
+            ExplainCommand.class,
             CutCommand.class,
             PushCommand.class,
             WriteCommand.class,

@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -77,7 +78,35 @@ public final class PartitionScan {
                 return;
             }
         }
-        throw new TarnException(
+        throw noReplica();
+    }
+
+    /** What one key reads as, and what lies beneath its streamed writes, from the region's replica that is furthest. */
+    public RowPage origin(String region, byte[] key) {
+        List<Source> sources = survey();
+        sources.sort(Comparator.comparing(
+                        (Source source) -> !source.server().getRegion().equals(region))
+                .thenComparing(source -> -source.standing().getPosition()));
+        for (Source source : sources) {
+            try {
+                RowPage page = await(ask(
+                        source.server(),
+                        probe.toBuilder().setOriginOf(ByteString.copyFrom(key)).build(),
+                        PAGE_TIMEOUT_MS));
+                if (page.hasOrigin()) {
+                    return page;
+                }
+                failure =
+                        new TarnException(ErrorCode.UNAVAILABLE, source.server().getName() + " runs an older release");
+            } catch (TarnException e) {
+                failure = e;
+            }
+        }
+        throw noReplica();
+    }
+
+    private TarnException noReplica() {
+        return new TarnException(
                 failure.code(),
                 "No replica gave partition " + probe.getPartition() + ". " + failure.getMessage(),
                 failure);

@@ -1,11 +1,13 @@
 package dev.tarn.records;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.Limits;
 import dev.tarn.records.MixedRows.Part;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,24 @@ public final class UpdateCodec {
     /** Whether the field's amounts are big-endian longs, rather than doubles. */
     public boolean isWholeNumber(int schemaId, String name) {
         return Amounts.isWhole(schemas.field(schemaId, name));
+    }
+
+    /** The inverse of {@link #fromJson}, {@link #items} or {@link #amounts}. */
+    public void writeJson(FieldUpdates updates, boolean areAmounts, JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        for (Map.Entry<String, ByteString> update : updates.getFieldsMap().entrySet()) {
+            Schema.Field field = schemas.field(updates.getSchemaId(), update.getKey());
+            ByteBuffer bytes = update.getValue().asReadOnlyByteBuffer();
+            json.writeFieldName(update.getKey());
+            if (!areAmounts) {
+                JsonWriter.write(field.schema(), new Cursor(bytes), json);
+            } else if (Amounts.isWhole(field)) {
+                json.writeNumber(bytes.getLong());
+            } else {
+                json.writeNumber(bytes.getDouble());
+            }
+        }
+        json.writeEndObject();
     }
 
     /** Starts to change a value, or with null an absent key. */

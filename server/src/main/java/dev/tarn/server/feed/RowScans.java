@@ -8,6 +8,8 @@ import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.KeyOrigins;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.work.Activity;
@@ -46,8 +48,20 @@ final class RowScans {
 
     CompletableFuture<RowPage> answer(HostedReplica replica, ScanRows call) {
         if (call.getScanId() == 0) {
-            requireWhole(replica, call.getVersion());
-            return completedFuture(standing(replica).build());
+            HeldVersion version = requireWhole(replica, call.getVersion());
+            RowPage.Builder page = standing(replica);
+            DatasetCodec codec = DatasetCodec.of(replica.dataset());
+            return call.hasOriginOf()
+                    ? replica.jobs()
+                            .use(
+                                    replica.activity(),
+                                    resources.slowWork(),
+                                    () -> KeyOrigins.addTo(
+                                            page,
+                                            version.layers(),
+                                            codec,
+                                            call.getOriginOf().toByteArray()))
+                    : completedFuture(page.build());
         }
         Id id = new Id(call.getDatasetId(), call.getPartition(), call.getScanId());
         if (call.getPage() == 0 && !open.containsKey(id)) {

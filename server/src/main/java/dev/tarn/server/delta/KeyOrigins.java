@@ -1,0 +1,53 @@
+package dev.tarn.server.delta;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.tarn.proto.KeyOrigin;
+import dev.tarn.proto.RowPage;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.StreamEntry;
+
+/** Looks a key up in each layer of a version, for `tarn explain`. It may wait for the disk. */
+public final class KeyOrigins {
+    /** Leaves a reply room for a pushed row and a checkpointed one. */
+    private static final int MAX_VALUE_BYTES = Limits.VALUE_BYTES;
+
+    private KeyOrigins() {}
+
+    /** The page has the replica's position from before this call, which moves up to the value's if that is later. */
+    public static RowPage addTo(RowPage.Builder page, Layers layers, DatasetCodec codec, byte[] key) {
+        KeyOrigin.Builder origin = page.getOriginBuilder();
+        try {
+            RowReader.Resolved now = new RowReader(layers, codec, Care.LOADING).read(key);
+            page.setPosition(Math.max(page.getPosition(), now.position()));
+            byte[] value = now.value();
+            if (value != null && value.length > MAX_VALUE_BYTES) {
+                origin.setOversized(true);
+            } else if (value != null) {
+                origin.setValue(unsafeWrap(value));
+            }
+        } catch (TarnException e) {
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            origin.setOversized(true);
+        }
+        Layers.Beneath beneath = layers.beneath();
+        Layers.Beneath alone =
+                new Layers.Beneath(beneath.base(), beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
+        RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, Care.LOADING);
+        byte[] pushed = below.pushedRow(key);
+        if (pushed != null) {
+            origin.setPushedRow(unsafeWrap(pushed));
+        }
+        StreamEntry checkpointed = below.find(key);
+        if (checkpointed != null) {
+            origin.setCheckpointed(below.delta(checkpointed).toBuilder().clearChanges());
+        }
+        return page.build();
+    }
+}
