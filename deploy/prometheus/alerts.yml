@@ -5,7 +5,7 @@ groups:
       - alert: TarnWritesNotSaved
         expr: |
           sum by (region) (rate(tarn_server_heartbeats_total{outcome="failed"}[2m])) > 0
-          and sum by (region) (rate(tarn_server_heartbeats_total{outcome="saved"}[1m])) == 0
+          and sum by (region) (rate(tarn_server_heartbeats_total{outcome=~"saved|spared"}[1m])) == 0
         for: 1m
         labels: {promise: saved, severity: page}
         annotations:

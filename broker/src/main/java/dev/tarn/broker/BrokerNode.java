@@ -14,6 +14,9 @@ import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.DiskPhase;
+import dev.tarn.proto.ProveEnds;
+import dev.tarn.proto.ProvenEnds;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -62,6 +65,7 @@ public final class BrokerNode implements RunningNode {
     private final NodeParts parts;
     private final Health health;
     private final Trims trims;
+    private final EndProofs proofs;
     /** For calls that read or write files. */
     private final ExecutorService fileWork = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
@@ -83,6 +87,7 @@ public final class BrokerNode implements RunningNode {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
         peers = new Peers(layout, node, transport);
+        proofs = new EndProofs(layout);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         parts = new NodeParts(
@@ -191,6 +196,7 @@ public final class BrokerNode implements RunningNode {
             case COMPARE_DISKS ->
                 completedFuture(
                         reply.setDiskReport(compare(call.getCompareDisks())).build());
+            case PROVE_ENDS -> completedFuture(reply.setProvenEnds(prove(call.getProveEnds())).build());
             case READ_COPY ->
                 supplyAsync(
                         () -> reply.setCopyPart(parts.copies().read(call.getReadCopy()))
@@ -212,12 +218,26 @@ public final class BrokerNode implements RunningNode {
         // The caller may have been added since this node read its cluster file.
         DiskReport.Builder report = disk.report(request.getNode(), request.getTick());
         kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
+        metadataLogEnd().ifPresent(report::setMetadataLogEnd);
         if (request.getStarting()) {
             report.putAllAllWitnessed(disk.allWitnessed());
             kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
                     .ifPresent(report::setMetadata);
         }
         return request.getWantsEnds() ? parts.copies().addEnds(report) : report;
+    }
+
+    /** A disk that is being rebuilt may lack what its node once acknowledged. */
+    private Optional<Long> metadataLogEnd() {
+        return kafka().filter(_ -> disk.stamp().getPhase() == DiskPhase.DISK_JOINED).flatMap(EmbeddedKafka::metadataLogEnd);
+    }
+
+    private ProvenEnds prove(ProveEnds request) {
+        long arrivedMs = transport.loop().nowMs();
+        return serving()
+                .flatMap(kafka -> kafka.placement()
+                        .map(known -> proofs.prove(request, arrivedMs, known, kafka.voters(known), kafka::end)))
+                .orElse(ProvenEnds.getDefaultInstance());
     }
 
     private Nothing override() {
@@ -235,7 +255,16 @@ public final class BrokerNode implements RunningNode {
     }
 
     private void ticked(long tick) {
-        peers.tell(tick, this::heardFrom);
+        // Only then is its metadata sure to be later than its own registration, which tells Kafka of a lost disk.
+        boolean registered = serving().isPresent();
+        long askedMs = transport.loop().nowMs();
+        metadataLogEnd().filter(_ -> registered).ifPresent(end -> proofs.heard(KafkaLayout.brokerId(node), askedMs, end));
+        peers.tell(tick, (voter, report) -> {
+            heardFrom(voter, report);
+            if (registered && report.hasMetadataLogEnd()) {
+                proofs.heard(KafkaLayout.brokerId(voter), askedMs, report.getMetadataLogEnd());
+            }
+        });
         kafka().ifPresent(EmbeddedKafka::shedIdleConnections);
     }
 

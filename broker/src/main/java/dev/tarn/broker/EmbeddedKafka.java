@@ -147,6 +147,24 @@ final class EmbeddedKafka implements AutoCloseable {
                         time.milliseconds())));
     }
 
+    /** On a voter. */
+    Optional<Long> metadataLogEnd() {
+        return raft().filter(_ -> voter != null).map(KafkaRaftClient::logEndOffset);
+    }
+
+    /** As the quorum has them, which the cluster file may not. */
+    Set<Integer> voters(Placement known) {
+        ListenerName listener = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
+        return known.image().cluster().brokers().keySet().stream()
+                .filter(node -> raft().flatMap(raft -> raft.voterNode(node, listener)).isPresent())
+                .collect(Collectors.toSet());
+    }
+
+    /** Of the broker's copy, saved or not. */
+    Optional<Long> end(TopicPartition partition) {
+        return loadedBroker().flatMap(loaded -> loaded.logManager().getLog(partition)).map(UnifiedLog::logEndOffset);
+    }
+
     private Optional<KafkaRaftClient<?>> raft() {
         return Optional.ofNullable(shared.raftManager())
                 .filter(_ -> quorumStarted)

@@ -83,16 +83,12 @@ final class Peers {
                 .setFrom(from);
         try {
             return Optional.of(transport
-                    .call(address(node), Call.newBuilder().setReadCopy(request).build(), READ_TIMEOUT_MS)
+                    .call(node.guardAddress(), Call.newBuilder().setReadCopy(request).build(), READ_TIMEOUT_MS)
                     .get()
                     .getCopyPart());
         } catch (ExecutionException unavailable) {
             return Optional.empty();
         }
-    }
-
-    private static String address(NodeConfig node) {
-        return node.host() + ":" + node.guardPort();
     }
 
     private Map<NodeConfig, DiskReport> ask(List<NodeConfig> nodes, CompareDisks.Builder question) {
@@ -115,7 +111,7 @@ final class Peers {
                 replies.put(
                         node,
                         transport
-                                .call(address(node), call, TIMEOUT_MS)
+                                .call(node.guardAddress(), call, TIMEOUT_MS)
                                 .thenApply(reply -> reply.hasDiskReport() ? reply.getDiskReport() : null));
             }
         }

@@ -37,9 +37,13 @@ record Placement(MetadataImage image, int brokerId) {
     }
 
     Optional<Copy> copy(TopicPartition partition) {
+        return partition(partition).filter(copy -> Ints.contains(copy.state().replicas, brokerId));
+    }
+
+    /** Whether or not the broker has a copy of it. */
+    Optional<Copy> partition(TopicPartition partition) {
         return Optional.ofNullable(image.topics().getTopic(partition.topic()))
                 .flatMap(topic -> Optional.ofNullable(topic.partitions().get(partition.partition()))
-                        .filter(state -> Ints.contains(state.replicas, brokerId))
                         .map(state -> new Copy(partition, topic.id(), state)));
     }
 

@@ -13,6 +13,7 @@ import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.Host;
+import dev.tarn.server.feed.LogEnds;
 import dev.tarn.server.feed.Replicas;
 import dev.tarn.server.feed.Room;
 import dev.tarn.server.feed.ServerDisk;
@@ -105,6 +106,7 @@ final class Follower {
                 disk,
                 new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs),
                 new Budget(resources.loop(), false, resources.sizes().bulkChunk()),
+                new LogEnds(resources, List.of()),
                 () -> {},
                 () -> {});
     }

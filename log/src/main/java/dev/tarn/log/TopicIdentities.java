@@ -30,7 +30,7 @@ public final class TopicIdentities extends ByteArraySerializer implements Cluste
     private record Seen(long update, Cluster metadata) {}
 
     /** Kafka's id of a topic, as {@link Topic#identity}. */
-    static long of(Uuid id) {
+    public static long of(Uuid id) {
         return id.getMostSignificantBits() ^ id.getLeastSignificantBits();
     }
 

@@ -11,6 +11,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
@@ -22,6 +23,7 @@ import dev.tarn.server.feed.FeedServer;
 import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.Host;
 import dev.tarn.server.feed.MemoryKeeper;
+import dev.tarn.server.feed.LogEnds;
 import dev.tarn.server.feed.Replicas;
 import dev.tarn.server.feed.Room;
 import dev.tarn.server.feed.ServerDisk;
@@ -114,6 +116,7 @@ public final class ServerCore implements CallHandler {
                 disk,
                 room,
                 inbound,
+                new LogEnds(resources, cluster.nodes(Role.LOG)),
                 reporter::sendSoon,
                 control::refresh));
         feeds = new FeedServer(resources, replicas, outbound, embedded);

@@ -6,7 +6,7 @@ import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
 
 /**
- * Empties the shared cluster after each test class. Idle partitions still exchange heartbeats, and those of all
+ * Empties the shared cluster after each test class. Idle replicas still poll each other, and those of all
  * classes together would swamp a small machine. JUnit finds this listener as a service.
  */
 public final class DatasetSweeper implements TestExecutionListener {

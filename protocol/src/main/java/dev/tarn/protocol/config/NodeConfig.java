@@ -51,6 +51,10 @@ public record NodeConfig(
         return port + 2;
     }
 
+    public String guardAddress() {
+        return host + ":" + guardPort();
+    }
+
     /** Metrics, and the liveness and readiness checks. */
     public int metricsPort() {
         return port + 3;

@@ -14,6 +14,8 @@ public enum Count {
     /** From the log, for a push that had ended before the replica began on it. */
     BASE_REREAD("base.reread.bytes"),
     HEARTBEATS_SAVED("heartbeats", "outcome", "saved"),
+    /** A log node proved the end of a partition that can save, so none was appended. */
+    HEARTBEATS_SPARED("heartbeats", "outcome", "spared"),
     HEARTBEATS_FAILED("heartbeats", "outcome", "failed"),
     SKIPPED_RECORDS("skipped.records"),
     CORRUPT_REPLICAS("corrupt.replicas"),

@@ -24,6 +24,7 @@ public record Host(
         ServerDisk disk,
         Room room,
         Budget inbound,
+        LogEnds logEnds,
         Runnable onNews,
         Runnable refreshState) {
 

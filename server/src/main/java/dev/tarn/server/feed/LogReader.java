@@ -8,6 +8,8 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Pause;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.proto.StreamPartition;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
@@ -19,7 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Feeds a replica from its stream log, and appends the heartbeats by which it knows how fresh it is. */
+/** Feeds a replica from its stream log, and finds out how fresh it is: from log nodes, or else by heartbeats. */
 final class LogReader {
     static final long HEARTBEAT_MS = 1_000;
     private static final long RETRY_MS = 50;
@@ -35,12 +37,18 @@ final class LogReader {
     private final Log.Cursor cursor;
     private final Runnable onFailure;
     private final ExpiryLimits expiry;
+    private final LogEnds.Watch ends;
     /** The first is being written. There are more only after it has had to wait for the control state. */
     private final Queue<Batch> batches = new ArrayDeque<>();
 
     private long queuedBytes;
     private boolean reading;
     private boolean awaitingSchemas;
+    /** A log node has given an end that this replica had passed before it asked. */
+    private boolean logSeemsShort;
+
+    private long heldAtAsk;
+    private long provenMs = Freshness.NEVER;
     private long heardMs;
     /** The offset of the first heartbeat, whose acknowledgement dates all older records at once. */
     private long backlogEnd;
@@ -64,11 +72,17 @@ final class LogReader {
         heardMs = host.nowMs();
         expiry = new ExpiryLimits(
                 replica.dataset().getSpec().getTtlMs(), host.resources().clockWitness(), state, heardMs);
+        StreamPartition partition = StreamPartition.newBuilder()
+                .setDatasetId(replica.id().datasetId())
+                .setTopicId(replica.dataset().getTopicId())
+                .setPartition(replica.id().partition())
+                .build();
+        ends = host.logEnds().new Watch(partition, activity, this::proven);
         heartbeat();
         read();
     }
 
-    /** For how long the log has given no record, not even a heartbeat. */
+    /** For how long the log has given no record, nor shown that it has none. */
     long silentMs() {
         return host.nowMs() - heardMs;
     }
@@ -85,7 +99,7 @@ final class LogReader {
         // On the same tick for all of this server's partitions, so that they travel in one request.
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
         Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
-        if (!needsHeartbeat()) {
+        if (!needsRecord() && (!needsDating() || askForEnd())) {
             next.run();
             return;
         }
@@ -112,6 +126,7 @@ final class LogReader {
                     }
                     host.count(Count.HEARTBEATS_SAVED, 1);
                     expiry.heartbeatSaved(offset, sentMs);
+                    logSeemsShort = false;
                     if (backlogEnd == 0) {
                         backlogEnd = offset;
                         backlogSavedByMs = host.nowMs();
@@ -126,11 +141,40 @@ final class LogReader {
                 });
     }
 
-    /** A dataset that is only pushed does without, except while the controllers are away or a digest awaits a position. */
-    private boolean needsHeartbeat() {
-        return replica.dataset().getStreamed()
-                || replica.lagMs() > CONTROL_AWAY_MS
-                || replica.writer().holding();
+    /** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
+    private boolean needsDating() {
+        return replica.dataset().getStreamed() || replica.lagMs() > CONTROL_AWAY_MS;
+    }
+
+    /**
+     * Only a record moves a digest to its position, expires values, dates a backlog, tells a stream that was read from
+     * one that wasn't, and shows a loss for certain.
+     */
+    private boolean needsRecord() {
+        return replica.writer().holding()
+                || (replica.dataset().getSpec().getTtlMs() > 0 && needsDating())
+                || (awaitingSchemas && backlogEnd == 0)
+                || replica.blank()
+                || logSeemsShort;
+    }
+
+    private boolean askForEnd() {
+        heldAtAsk = replica.position();
+        return ends.ask();
+    }
+
+    private void proven(long end, long asOfMs) {
+        logSeemsShort = end < heldAtAsk;
+        if (!logSeemsShort && asOfMs > provenMs) {
+            if (asOfMs - provenMs > HEARTBEAT_MS / 2) {
+                host.count(Count.HEARTBEATS_SPARED, 1);
+            }
+            provenMs = asOfMs;
+            if (end <= replica.position()) {
+                heardMs = host.nowMs();
+            }
+            replica.freshOnceAt(end, asOfMs);
+        }
     }
 
     /** Each batch is dated as it arrives, so that one wait for the control state settles all that came before it. */

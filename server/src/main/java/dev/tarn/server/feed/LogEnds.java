@@ -1,0 +1,150 @@
+package dev.tarn.server.feed;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.ProveEnds;
+import dev.tarn.proto.ProvenEnd;
+import dev.tarn.proto.ProvenEnds;
+import dev.tarn.proto.StreamPartition;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.work.Activity;
+import dev.tarn.server.work.Resources;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * Asks log nodes where partitions end, which shows a replica to be fresh without adding to the log. Every copy is asked,
+ * and any one's proof will do. Questions for one node travel together. It lives on the loop.
+ */
+public final class LogEnds {
+    private static final long GATHER_MS = 2;
+    private static final long TIMEOUT_MS = 2_000;
+
+    /** Outlasts a failover, in which heartbeats for every partition at once would only add to the brokers' work. */
+    private static final long PATIENCE_MS = 5_000;
+
+    private final Resources resources;
+    private final Map<Integer, NodeConfig> logNodes;
+    private final List<List<NodeConfig>> byRegion;
+    private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
+    private int turn;
+
+    /** All that was saved before the time lies below the offset. What lies there need not all be saved. */
+    interface Listener {
+        void proven(long end, long asOfMs);
+    }
+
+    /** @param logNodes none for an existing Kafka, which proves nothing */
+    public LogEnds(Resources resources, List<NodeConfig> logNodes) {
+        this.resources = resources;
+        this.logNodes = Maps.uniqueIndex(logNodes, KafkaLayout::brokerId);
+        byRegion = List.copyOf(logNodes.stream()
+                .collect(Collectors.groupingBy(NodeConfig::region))
+                .values());
+    }
+
+    /** The questions about one partition. */
+    final class Watch {
+        private final StreamPartition partition;
+        private final Activity activity;
+        private final Listener listener;
+        private List<NodeConfig> copies = List.of();
+        /** The last proof's time, or else the first question's. */
+        private long provenMs = Freshness.NEVER;
+
+        private boolean asked;
+        private boolean proven;
+
+        Watch(StreamPartition partition, Activity activity, Listener listener) {
+            this.partition = partition;
+            this.activity = activity;
+            this.listener = listener;
+        }
+
+        /** Returns whether a proof can be expected. */
+        boolean ask() {
+            long nowMs = resources.loop().nowMs();
+            if (!asked && !logNodes.isEmpty()) {
+                asked = true;
+                provenMs = nowMs;
+            }
+            boolean expected = provenMs > nowMs - PATIENCE_MS;
+            copies.forEach(node -> send(node, this));
+            if (copies.isEmpty() || !expected) {
+                // Any node knows where the copies are.
+                byRegion.forEach(nodes -> send(nodes.get(Math.floorMod(turn, nodes.size())), this));
+            }
+            return expected;
+        }
+
+        private void answered(NodeConfig node, ProvenEnd answer, long asOfMs) {
+            if (answer.getCopiesCount() > 0) {
+                boolean first = copies.isEmpty();
+                copies = answer.getCopiesList().stream()
+                        .map(logNodes::get)
+                        .filter(Objects::nonNull)
+                        .toList();
+                if (first && !answer.hasEnd()) {
+                    copies.stream().filter(copy -> !copy.equals(node)).forEach(copy -> send(copy, this));
+                }
+            }
+            if (answer.hasEnd()) {
+                provenMs = proven ? Math.max(provenMs, asOfMs) : asOfMs;
+                proven = true;
+                listener.proven(answer.getEnd(), asOfMs);
+            }
+        }
+
+        private void failed(TarnException failure) {
+            // A log node of an earlier release doesn't know the question.
+            if (failure.code() == ErrorCode.INVALID && !proven) {
+                provenMs = Freshness.NEVER;
+            }
+        }
+    }
+
+    private void send(NodeConfig node, Watch watch) {
+        if (waiting.isEmpty()) {
+            resources.loop().schedule(GATHER_MS, this::flush);
+        }
+        waiting.put(node, watch);
+    }
+
+    private void flush() {
+        turn++;
+        waiting.asMap().forEach((node, watches) -> call(node, List.copyOf(watches)));
+        waiting.clear();
+    }
+
+    private void call(NodeConfig node, List<Watch> watches) {
+        ProveEnds.Builder question = ProveEnds.newBuilder();
+        watches.forEach(watch -> question.addPartitions(watch.partition));
+        long sentMs = resources.loop().nowMs();
+        var unused = resources
+                .live()
+                .transport()
+                .call(node.guardAddress(), Call.newBuilder().setProveEnds(question).build(), TIMEOUT_MS)
+                .whenCompleteAsync(
+                        (reply, failure) -> {
+                            if (failure != null) {
+                                watches.forEach(watch -> watch.failed(TarnException.from(failure)));
+                                return;
+                            }
+                            ProvenEnds proofs = reply.getProvenEnds();
+                            for (int i = 0; i < proofs.getEndsCount(); i++) {
+                                Watch watch = watches.get(i);
+                                ProvenEnd answer = proofs.getEnds(i);
+                                watch.activity.guard(() -> watch.answered(node, answer, sentMs + proofs.getFreshMs()));
+                            }
+                        },
+                        resources.loop());
+    }
+}
