@@ -28,7 +28,7 @@ final class BrokerSettings {
         BrokerSettings builder = new BrokerSettings();
         builder.identity(layout, node, dataDir);
         builder.durability(layout);
-        builder.failover(Math.max(0, layout.voters().indexOf(node)));
+        builder.failover(Math.max(0, layout.voters().indexOf(node)), layout.voters().size());
         builder.throughput();
         builder.security(security);
         return KafkaConfig.fromProps(builder.settings, false);
@@ -72,7 +72,7 @@ final class BrokerSettings {
         set("max.decompressed.message.bytes", KafkaLayout.MAX_BATCH_BYTES);
     }
 
-    private void failover(int rank) {
+    private void failover(int rank, int voters) {
         set("broker.session.timeout.ms", 3000);
         set("broker.heartbeat.interval.ms", 500);
         // Matters only when a link fails between two live brokers. Any less, and busy followers drop out of sync.
@@ -83,7 +83,7 @@ final class BrokerSettings {
         set("replica.fetch.backoff.ms", 100);
         // Voters hear from the leader at the same moments. With one timeout they would stand together, and split the
         // vote.
-        set("controller.quorum.fetch.timeout.ms", 1500 + 200 * rank);
+        set("controller.quorum.fetch.timeout.ms", 1500 + 400 * rank / Math.max(1, voters - 1));
         set("controller.quorum.election.timeout.ms", 750);
         set("controller.quorum.election.backoff.max.ms", 500);
         set("controller.quorum.request.timeout.ms", 1000);
@@ -99,6 +99,8 @@ final class BrokerSettings {
         set("replica.selector.class", "org.apache.kafka.common.replica.RackAwareReplicaSelector");
         // A follower learns that a record is saved only from its next fetch, and its readers wait for that.
         set("replica.fetch.wait.max.ms", 100);
+        // With Kafka's 11, a copy that catches up would come in bursts of ten seconds' worth.
+        set("replication.quota.window.num", 2);
         set("replica.fetch.max.bytes", 4 << 20);
         set("replica.fetch.response.max.bytes", 8 << 20);
         // Each append waits for the disk, so more threads than cores pay.

@@ -22,6 +22,8 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metrics.Quota;
+import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
 import org.apache.kafka.common.network.ListenerName;
@@ -233,6 +235,27 @@ final class EmbeddedKafka implements AutoCloseable {
                 .map(follower -> follower.stateSnapshot().logEndOffset())
                 .filter(offset -> offset >= log.logStartOffset() && offset < log.highWatermark())
                 .collect(Collectors.toSet());
+    }
+
+    /** Puts these copies under one limit, and frees the other partitions of those topics. */
+    void limitFetching(Set<TopicPartition> partitions, List<String> earlierTopics, long bytesPerSecond) {
+        Optional.ofNullable(broker).map(GuardedBroker::quotaManagers).ifPresent(quotas -> {
+            ReplicationQuotaManager quota = quotas.follower();
+            Map<String, List<Integer>> byTopic = partitions.stream()
+                    .collect(Collectors.groupingBy(
+                            TopicPartition::topic, Collectors.mapping(TopicPartition::partition, Collectors.toList())));
+            quota.updateQuota(Quota.upperBound((double) bytesPerSecond));
+            byTopic.forEach(quota::markThrottled);
+            earlierTopics.stream().filter(topic -> !byTopic.containsKey(topic)).forEach(quota::removeThrottle);
+        });
+    }
+
+    /** Empty until the copy has been fetched for. */
+    Optional<CatchUp.Progress> progress(TopicPartition partition) {
+        return loadedBroker()
+                .flatMap(loaded -> OptionConverters.toJava(loaded.replicaManager().replicaFetcherManager().getFetcher(partition)))
+                .flatMap(fetcher -> OptionConverters.toJava(fetcher.fetchState(partition)))
+                .flatMap(state -> state.lag().map(lag -> new CatchUp.Progress(state.fetchOffset(), state.fetchOffset() + lag)));
     }
 
     /** Returns where the log then ends. */

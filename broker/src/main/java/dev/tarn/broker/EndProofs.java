@@ -62,11 +62,10 @@ final class EndProofs {
                     .filter(copy -> asked.getTopicId() == 0 || asked.getTopicId() == TopicIdentities.of(copy.topicId()))
                     .ifPresent(copy -> {
                         answer.addAllCopies(Ints.asList(copy.state().replicas));
-                        int[] inSync = copy.state().isr;
                         // Where nothing can be saved, a failing heartbeat must raise the alarm.
                         if (asOfMs.isPresent()
-                                && inSync.length >= layout.majority()
-                                && Ints.contains(inSync, placement.brokerId())) {
+                                && copy.state().isr.length >= layout.majority()
+                                && placement.isInSync(copy)) {
                             ends.apply(partition).ifPresent(answer::setEnd);
                         }
                     });

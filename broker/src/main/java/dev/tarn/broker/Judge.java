@@ -104,7 +104,7 @@ final class Judge {
         if (absent.isEmpty() || quorumIsSound()) {
             return new Verdict.Keep();
         }
-        if (layout.voters().size() - absent.size() < layout.majority()
+        if (layout.voters().size() - absent.size() < layout.quorum()
                 || (!silent(otherVoters).isEmpty() && waitedMs < GRACE_MS)) {
             return waitFor(absent, "they may know that this disk is old");
         }
@@ -122,7 +122,7 @@ final class Judge {
     private boolean quorumIsSound() {
         return names(otherVoters, report -> isSound(report) && report.hasMetadata())
                         .size()
-                >= layout.majority();
+                >= layout.quorum();
     }
 
     /** Copies in several regions are a cluster that was moved. One alone is cheaper to rebuild than to prove. */
@@ -134,7 +134,7 @@ final class Judge {
         List<NodeConfig> elsewhere = otherNodes.stream()
                 .filter(node -> !node.region().equals(self.region()))
                 .toList();
-        boolean cannotRebuild = layout.voters().size() <= layout.majority();
+        boolean cannotRebuild = layout.voters().size() <= layout.quorum();
         return cannotRebuild || !names(elsewhere, DiskReport::getCopied).isEmpty()
                 ? new Verdict.Keep()
                 : new Verdict.Condemn("it is a copy, which may be old");

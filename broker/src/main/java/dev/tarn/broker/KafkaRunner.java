@@ -40,6 +40,7 @@ final class KafkaRunner implements AutoCloseable {
     private final Trims trims;
     private final Refusals refusals;
     private final Scrubber scrubber;
+    private final CatchUp catchUp;
     private volatile Stage stage = Stage.CATCHING_UP;
 
     KafkaRunner(ClusterConfig cluster, NodeParts node, Trims trims, EmbeddedKafka kafka) {
@@ -49,6 +50,7 @@ final class KafkaRunner implements AutoCloseable {
         this.kafka = kafka;
         refusals = new Refusals(node, kafka);
         scrubber = new Scrubber(node, kafka);
+        catchUp = new CatchUp(node.layout(), kafka);
     }
 
     EmbeddedKafka kafka() {
@@ -87,6 +89,7 @@ final class KafkaRunner implements AutoCloseable {
         boolean overridden = node.dir().isOverridden();
         node.dir().endOverride();
 
+        catchUp.start();
         // From the quorum and not the disk, since a crash can come between a registration and any note of it.
         kafka.startBroker(
                 trust != Guard.Trust.NONE ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(),
@@ -178,6 +181,7 @@ final class KafkaRunner implements AutoCloseable {
     @Override
     public void close() {
         scrubber.close();
+        catchUp.close();
         kafka.close();
     }
 }

@@ -55,9 +55,12 @@ record Placement(MetadataImage image, int brokerId) {
         return copy.holders().anyMatch(holder -> holder == brokerId);
     }
 
+    boolean isInSync(Copy copy) {
+        return Ints.contains(copy.state().isr, brokerId);
+    }
+
     long copiesOutOfSync() {
-        return copies().filter(copy -> !Ints.contains(copy.state().isr, brokerId))
-                .count();
+        return copies().filter(copy -> !isInSync(copy)).count();
     }
 
     /** Of its last registration, or -1. */

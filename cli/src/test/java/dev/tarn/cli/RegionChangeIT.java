@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import static dev.tarn.cli.SmallCluster.on;
 import static dev.tarn.cli.SmallCluster.only;
 import static dev.tarn.cli.SmallCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,6 @@ import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -134,12 +134,5 @@ class RegionChangeIT {
                         .voters())
                 .extracting(QuorumInfo.ReplicaState::replicaId)
                 .containsExactlyInAnyOrderElementsOf(voters));
-    }
-
-    /** On the ports of a node that doesn't run. */
-    private static NodeConfig on(NodeConfig unused, String region, Role role, int number) {
-        String name = region + "-" + role + "-" + number;
-        String dir = Path.of(unused.dir()).resolveSibling(name).toString();
-        return new NodeConfig(name, role, region, name, unused.host(), unused.listen(), unused.port(), dir);
     }
 }

@@ -18,6 +18,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,13 @@ final class SmallCluster implements AutoCloseable {
     static ClusterConfig only(ClusterConfig cluster, Predicate<NodeConfig> wanted) {
         return new ClusterConfig(
                 cluster.id(), cluster.nodes().stream().filter(wanted).toList());
+    }
+
+    /** On the ports of a node that doesn't run. */
+    static NodeConfig on(NodeConfig unused, String region, Role role, int number) {
+        String name = region + "-" + role + "-" + number;
+        String dir = Path.of(unused.dir()).resolveSibling(name).toString();
+        return new NodeConfig(name, role, region, name, unused.host(), unused.listen(), unused.port(), dir);
     }
 
     static ConditionFactory soon() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idsByRegion in the order of {@code regions}; those that are down count, so that topics can be made without a
  *     region
+ * @param controlCopies of the control log in each region. Where the quorum outlasts a region and one more node, it must too
  */
-record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Integer> up) {
+record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Integer> up, int controlCopies) {
     /** With copies in so many regions, a majority is left when one is lost. */
     private static final int SAFE_REGIONS = 3;
 
@@ -41,7 +43,12 @@ record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Intege
                 registered.stream()
                         .filter(broker -> !broker.isFenced())
                         .map(Node::id)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                members.getLogNodesList().stream().filter(LogNode::getVoter).count() > regions.size() ? 2 : 1);
+    }
+
+    int copiesPerRegion(Topic topic) {
+        return topic.kind() == Topic.Kind.CONTROL ? controlCopies : 1;
     }
 
     private static List<Integer> logNodes(Members members, String region) {
@@ -132,15 +139,22 @@ record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Intege
         return balanced;
     }
 
-    /** Keeps each copy that is on a member, in its order, and adds one for each region that has none. */
+    /** Keeps each copy that is on a member, in its order, and adds those that a region lacks. */
     List<Integer> repair(Topic topic, int partition, List<Integer> replicas) {
         List<Integer> repaired =
                 new ArrayList<>(replicas.stream().filter(this::contains).toList());
         List<Integer> fresh = place(topic, partition, "");
         for (List<Integer> ids : idsByRegion) {
-            if (Collections.disjoint(ids, repaired)) {
-                fresh.stream().filter(ids::contains).forEach(repaired::add);
+            List<Integer> held = repaired.stream().filter(ids::contains).toList();
+            if (topic.kind() == Topic.Kind.CONTROL && held.size() > controlCopies) {
+                repaired.removeAll(held.subList(controlCopies, held.size()));
             }
+            Stream.of(fresh.stream(), ids.stream().filter(up::contains), ids.stream())
+                    .flatMap(preferred -> preferred)
+                    .filter(id -> ids.contains(id) && !held.contains(id))
+                    .distinct()
+                    .limit(Math.max(0, copiesPerRegion(topic) - held.size()))
+                    .forEach(repaired::add);
         }
         return repaired;
     }

@@ -72,6 +72,11 @@ public final class KafkaLayout {
         return cluster.voters();
     }
 
+    /** How many voters make a quorum. */
+    public int quorum() {
+        return majority(voters().size());
+    }
+
     /** How many regions must have a record on disk before it is acknowledged. */
     public int majority() {
         return majority(regionsWithCopies);
@@ -128,10 +133,12 @@ public final class KafkaLayout {
         return a * b / IntMath.gcd(a, b);
     }
 
-    static Map<String, String> topicSettings(Topic topic, int regions) {
+    static Map<String, String> topicSettings(Topic topic, int regions, int copiesPerRegion) {
+        // So many copies can't all be in a minority of the regions.
+        int inSync = (majority(regions) - 1) * copiesPerRegion + 1;
         return Map.of(
                 "flush.messages", "1",
-                "min.insync.replicas", String.valueOf(majority(regions)),
+                "min.insync.replicas", String.valueOf(inSync),
                 "unclean.leader.election.enable", "false",
                 "message.timestamp.type", "LogAppendTime",
                 "cleanup.policy", "delete",

@@ -40,7 +40,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
 
     CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
         List<List<Integer>> placed = IntStream.range(0, partitions)
-                .mapToObj(partition -> brokers.place(topic, partition, leadingRegion))
+                .mapToObj(partition -> brokers.repair(topic, partition, brokers.place(topic, partition, leadingRegion)))
                 .toList();
         List<List<Integer>> copies = isKeptEven(topic) ? brokers.balance(placed) : placed;
         String name = layout.name(topic);
@@ -49,7 +49,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 .collect(Collectors.toMap(partition -> partition, copies::get));
         CompletableFuture<Long> identity = unless(
                         TopicExistsException.class,
-                        admin.createTopics(List.of(new NewTopic(name, first).configs(settings(topic))))
+                        admin.createTopics(List.of(new NewTopic(name, first).configs(settings(topic, brokers.copiesPerRegion(topic)))))
                                 .topicId(name))
                 .thenCompose(made -> made.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> description(topic).thenApply(TopicDescription::topicId)))
@@ -106,7 +106,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 .findFirst()
                 .map(partition -> "Partition " + partition.partition() + " of Kafka's topic " + found.name()
                         + " has no copy in " + String.join(" or ", brokers.regionsWithout(replicas(partition))))
-                .or(() -> wrongSettings(topic, config).stream()
+                .or(() -> wrongSettings(topic, found, config).stream()
                         .findFirst()
                         .map(wanted -> "Kafka's topic " + found.name() + " has " + wanted.name() + "="
                                 + KafkaRequirements.value(config, wanted.name()) + " in place of " + wanted.value()));
@@ -114,24 +114,26 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
                 danger,
-                !moves(topic, found).isEmpty() || moving(found));
+                !moves(topic, found).isEmpty() || moving(topic, found));
     }
 
     /** A partition that moves has its old and its new copy for the while. */
-    private boolean moving(TopicDescription found) {
+    private boolean moving(Topic topic, TopicDescription found) {
         return layout.ownsBrokers()
                 && found.partitions().stream()
                         .anyMatch(partition ->
-                                partition.replicas().size() > brokers.regions().size());
+                                partition.replicas().size() > brokers.regions().size() * brokers.copiesPerRegion(topic));
     }
 
+    /** Settings first: a region's second copy must not make a save by itself. */
     CompletableFuture<Void> repair(Topic topic) {
-        return CompletableFuture.allOf(repairSettings(topic), repairCopies(topic));
+        return description(topic)
+                .thenCompose(found -> repairSettings(topic, found).thenCompose(set -> repairCopies(topic, found)));
     }
 
-    private CompletableFuture<Void> repairSettings(Topic topic) {
+    private CompletableFuture<Void> repairSettings(Topic topic, TopicDescription found) {
         return config(topic).thenCompose(config -> {
-            List<AlterConfigOp> changes = wrongSettings(topic, config).stream()
+            List<AlterConfigOp> changes = wrongSettings(topic, found, config).stream()
                     .map(wanted -> new AlterConfigOp(wanted, AlterConfigOp.OpType.SET))
                     .toList();
             return changes.isEmpty()
@@ -141,9 +143,8 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         });
     }
 
-    private CompletableFuture<Void> repairCopies(Topic topic) {
-        return description(topic)
-                .thenCompose(found -> future(admin.listPartitionReassignments().reassignments())
+    private CompletableFuture<Void> repairCopies(Topic topic, TopicDescription found) {
+        return future(admin.listPartitionReassignments().reassignments())
                         .thenCompose(running -> {
                             long ours = running.keySet().stream()
                                     .filter(partition ->
@@ -157,7 +158,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                             });
                             return future(
                                     admin.alterPartitionReassignments(next).all());
-                        }));
+                        });
     }
 
     private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
@@ -186,13 +187,16 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         return partition.replicas().stream().map(Node::id).toList();
     }
 
-    private Map<String, String> settings(Topic topic) {
-        return KafkaLayout.topicSettings(topic, brokers.regions().size());
+    private Map<String, String> settings(Topic topic, int copiesPerRegion) {
+        return KafkaLayout.topicSettings(topic, brokers.regions().size(), copiesPerRegion);
     }
 
     /** With the values that they should have. */
-    private List<ConfigEntry> wrongSettings(Topic topic, Config actual) {
-        return settings(topic).entrySet().stream()
+    private List<ConfigEntry> wrongSettings(Topic topic, TopicDescription found, Config actual) {
+        // The control log's second copies count until they are gone.
+        int held = found.partitions().get(0).replicas().size() / brokers.regions().size();
+        int copiesPerRegion = topic.kind() == Topic.Kind.CONTROL ? Math.max(held, brokers.controlCopies()) : 1;
+        return settings(topic, copiesPerRegion).entrySet().stream()
                 .filter(wanted -> !wanted.getKey().equals("segment.bytes"))
                 .filter(wanted -> !wanted.getValue().equals(KafkaRequirements.value(actual, wanted.getKey())))
                 .sorted(Map.Entry.comparingByKey())

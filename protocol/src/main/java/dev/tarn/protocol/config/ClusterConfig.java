@@ -13,20 +13,30 @@ import org.jspecify.annotations.Nullable;
  * @param id random, so that no disk or topic is taken for another cluster's
  * @param security null for a cluster without TLS or users
  * @param kafka null when the cluster's own log nodes hold the log
+ * @param votersPerRegion how many of each region's log nodes vote in Kafka's quorum
  */
 public record ClusterConfig(
         String id,
         List<NodeConfig> nodes,
         @Nullable SecurityConfig security,
-        @Nullable ExistingKafka kafka) implements Serializable {
+        @Nullable ExistingKafka kafka,
+        int votersPerRegion) implements Serializable {
+    public ClusterConfig(String id, List<NodeConfig> nodes, @Nullable SecurityConfig security, @Nullable ExistingKafka kafka) {
+        this(id, nodes, security, kafka, 1);
+    }
+
     public ClusterConfig(String id, List<NodeConfig> nodes) {
         this(id, nodes, null, null);
+    }
+
+    public ClusterConfig withVotersPerRegion(int count) {
+        return new ClusterConfig(id, nodes, security, kafka, count);
     }
 
     /** With its certificates in this folder. */
     public ClusterConfig securedBy(Path dir) {
         return new ClusterConfig(
-                id, nodes, SecurityConfig.in(dir.toAbsolutePath().normalize().toString()), kafka);
+                id, nodes, SecurityConfig.in(dir.toAbsolutePath().normalize().toString()), kafka, votersPerRegion);
     }
 
     /** For connecting as this user. A plain cluster has no users, and stays as it is. */
@@ -42,7 +52,7 @@ public record ClusterConfig(
     private ClusterConfig as(String name, boolean isNode) {
         return security == null
                 ? this
-                : new ClusterConfig(id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka);
+                : new ClusterConfig(id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka, votersPerRegion);
     }
 
     /** In the order of the file. */
@@ -58,10 +68,10 @@ public record ClusterConfig(
         return nodes(role).stream().filter(node -> node.region().equals(region)).toList();
     }
 
-    /** The members of Kafka's metadata quorum: each region's first log node. */
+    /** The members of Kafka's metadata quorum: each region's first log nodes. */
     public List<NodeConfig> voters() {
         return regions().stream()
-                .flatMap(region -> nodes(Role.LOG, region).stream().limit(1))
+                .flatMap(region -> nodes(Role.LOG, region).stream().limit(votersPerRegion))
                 .toList();
     }
 

@@ -59,6 +59,9 @@ public final class ClusterFile {
         if (cluster.security() != null) {
             text.append("security = " + quotePath(cluster.security().dir(), folderOf(file)) + "\n");
         }
+        if (cluster.votersPerRegion() != 1) {
+            text.append("voters = " + cluster.votersPerRegion() + "\n");
+        }
         if (cluster.kafka() != null) {
             text.append("\n[kafka]\nbootstrap = " + quote(cluster.kafka().bootstrap()) + "\n");
             text.append(format("kafka.racks", cluster.kafka().racks()));
@@ -89,7 +92,7 @@ public final class ClusterFile {
             throw new IllegalArgumentException(
                     "format " + format + " needs a newer Tarn; this release reads format " + FORMAT);
         }
-        top.allowOnly(List.of("format", "id", "security", "kafka", "nodes"));
+        top.allowOnly(List.of("format", "id", "security", "voters", "kafka", "nodes"));
         List<NodeConfig> nodes = new ArrayList<>();
         for (JsonNode table : top.tables("nodes")) {
             String label = "node " + table.path("name").asText("number " + (nodes.size() + 1));
@@ -98,7 +101,25 @@ public final class ClusterFile {
         NodeClashes.check(nodes);
         ExistingKafka kafka = root.has("kafka") ? parseKafka(new Settings(root.path("kafka"), "[kafka]"), nodes) : null;
         ClusterConfig cluster = new ClusterConfig(top.name("id"), List.copyOf(nodes), null, kafka);
+        if (root.has("voters")) {
+            cluster = cluster.withVotersPerRegion(checkVoters(top.integer("voters", 1, 3), cluster));
+        }
         return root.has("security") ? cluster.securedBy(folder.resolve(top.text("security"))) : cluster;
+    }
+
+    /** Two in each region would outlast no more than one does. */
+    private static int checkVoters(int count, ClusterConfig cluster) {
+        if (count == 2) {
+            throw new IllegalArgumentException("\"voters\" must be 1 or 3");
+        }
+        for (String region : cluster.regions()) {
+            int logNodes = cluster.nodes(Role.LOG, region).size();
+            if (logNodes > 0 && logNodes < count) {
+                throw new IllegalArgumentException(
+                        "\"voters\" is " + count + ", but region " + region + " has fewer log nodes");
+            }
+        }
+        return count;
     }
 
     private static ExistingKafka parseKafka(Settings kafka, List<NodeConfig> nodes) {

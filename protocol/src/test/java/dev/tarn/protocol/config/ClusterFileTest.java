@@ -47,6 +47,12 @@ class ClusterFileTest {
     }
 
     @Test
+    void refusesVotersThatTheRegionsLack() {
+        assertThatThrownBy(() -> read("voters = 2\n" + TWO_NODES)).hasMessageContaining("must be 1 or 3");
+        assertThatThrownBy(() -> read("voters = 3\n" + TWO_NODES)).hasMessageContaining("has fewer log nodes");
+    }
+
+    @Test
     void readsBackWhatItWrites() throws IOException {
         ClusterConfig cluster = new ClusterConfig(
                 "c1",
