@@ -10,13 +10,13 @@ import dev.tarn.net.RpcServer;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CompareDisks;
+import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
-import dev.tarn.proto.Reply;
-import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.ProveEnds;
 import dev.tarn.proto.ProvenEnds;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -196,7 +196,8 @@ public final class BrokerNode implements RunningNode {
             case COMPARE_DISKS ->
                 completedFuture(
                         reply.setDiskReport(compare(call.getCompareDisks())).build());
-            case PROVE_ENDS -> completedFuture(reply.setProvenEnds(prove(call.getProveEnds())).build());
+            case PROVE_ENDS ->
+                completedFuture(reply.setProvenEnds(prove(call.getProveEnds())).build());
             case READ_COPY ->
                 supplyAsync(
                         () -> reply.setCopyPart(parts.copies().read(call.getReadCopy()))
@@ -229,7 +230,8 @@ public final class BrokerNode implements RunningNode {
 
     /** A disk that is being rebuilt may lack what its node once acknowledged. */
     private Optional<Long> metadataLogEnd() {
-        return kafka().filter(_ -> disk.stamp().getPhase() == DiskPhase.DISK_JOINED).flatMap(EmbeddedKafka::metadataLogEnd);
+        return kafka().filter(_ -> disk.stamp().getPhase() == DiskPhase.DISK_JOINED)
+                .flatMap(EmbeddedKafka::metadataLogEnd);
     }
 
     private ProvenEnds prove(ProveEnds request) {
@@ -258,7 +260,9 @@ public final class BrokerNode implements RunningNode {
         // Only then is its metadata sure to be later than its own registration, which tells Kafka of a lost disk.
         boolean registered = serving().isPresent();
         long askedMs = transport.loop().nowMs();
-        metadataLogEnd().filter(_ -> registered).ifPresent(end -> proofs.heard(KafkaLayout.brokerId(node), askedMs, end));
+        metadataLogEnd()
+                .filter(_ -> registered)
+                .ifPresent(end -> proofs.heard(KafkaLayout.brokerId(node), askedMs, end));
         peers.tell(tick, (voter, report) -> {
             heardFrom(voter, report);
             if (registered && report.hasMetadataLogEnd()) {

@@ -28,7 +28,8 @@ final class BrokerSettings {
         BrokerSettings builder = new BrokerSettings();
         builder.identity(layout, node, dataDir);
         builder.durability(layout);
-        builder.failover(Math.max(0, layout.voters().indexOf(node)), layout.voters().size());
+        builder.failover(
+                Math.max(0, layout.voters().indexOf(node)), layout.voters().size());
         builder.throughput();
         builder.security(security);
         return KafkaConfig.fromProps(builder.settings, false);

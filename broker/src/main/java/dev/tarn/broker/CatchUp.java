@@ -3,9 +3,9 @@ package dev.tarn.broker;
 import dev.tarn.broker.Placement.Copy;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -27,7 +27,8 @@ final class CatchUp implements AutoCloseable {
 
     private final KafkaLayout layout;
     private final EmbeddedKafka kafka;
-    private final long floor = BYTES_PER_SECOND_AND_CORE * Math.max(2, Runtime.getRuntime().availableProcessors());
+    private final long floor =
+            BYTES_PER_SECOND_AND_CORE * Math.max(2, Runtime.getRuntime().availableProcessors());
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-catch-up").daemon().factory());
     private Set<TopicPartition> limited = Set.of();
@@ -66,7 +67,8 @@ final class CatchUp implements AutoCloseable {
             if (++periods % PERIODS_PER_REVIEW == 0) {
                 reviewRate();
             }
-            List<String> topics = before.stream().map(TopicPartition::topic).distinct().toList();
+            List<String> topics =
+                    before.stream().map(TopicPartition::topic).distinct().toList();
             kafka.limitFetching(limited, topics, bytesPerSecond);
         } catch (RuntimeException failure) {
             LoggerFactory.getLogger(CatchUp.class).warn("Can't limit the catching up: {}", failure.toString());

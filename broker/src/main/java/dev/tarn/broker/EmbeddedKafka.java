@@ -22,10 +22,9 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.metrics.Quota;
-import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
+import org.apache.kafka.common.metrics.Quota;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.raft.Endpoints;
@@ -40,6 +39,7 @@ import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.server.network.BrokerEndPoint;
+import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -158,13 +158,16 @@ final class EmbeddedKafka implements AutoCloseable {
     Set<Integer> voters(Placement known) {
         ListenerName listener = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
         return known.image().cluster().brokers().keySet().stream()
-                .filter(node -> raft().flatMap(raft -> raft.voterNode(node, listener)).isPresent())
+                .filter(node ->
+                        raft().flatMap(raft -> raft.voterNode(node, listener)).isPresent())
                 .collect(Collectors.toSet());
     }
 
     /** Of the broker's copy, saved or not. */
     Optional<Long> end(TopicPartition partition) {
-        return loadedBroker().flatMap(loaded -> loaded.logManager().getLog(partition)).map(UnifiedLog::logEndOffset);
+        return loadedBroker()
+                .flatMap(loaded -> loaded.logManager().getLog(partition))
+                .map(UnifiedLog::logEndOffset);
     }
 
     private Optional<KafkaRaftClient<?>> raft() {
@@ -253,9 +256,11 @@ final class EmbeddedKafka implements AutoCloseable {
     /** Empty until the copy has been fetched for. */
     Optional<CatchUp.Progress> progress(TopicPartition partition) {
         return loadedBroker()
-                .flatMap(loaded -> OptionConverters.toJava(loaded.replicaManager().replicaFetcherManager().getFetcher(partition)))
+                .flatMap(loaded -> OptionConverters.toJava(
+                        loaded.replicaManager().replicaFetcherManager().getFetcher(partition)))
                 .flatMap(fetcher -> OptionConverters.toJava(fetcher.fetchState(partition)))
-                .flatMap(state -> state.lag().map(lag -> new CatchUp.Progress(state.fetchOffset(), state.fetchOffset() + lag)));
+                .flatMap(state ->
+                        state.lag().map(lag -> new CatchUp.Progress(state.fetchOffset(), state.fetchOffset() + lag)));
     }
 
     /** Returns where the log then ends. */

@@ -83,7 +83,10 @@ final class Peers {
                 .setFrom(from);
         try {
             return Optional.of(transport
-                    .call(node.guardAddress(), Call.newBuilder().setReadCopy(request).build(), READ_TIMEOUT_MS)
+                    .call(
+                            node.guardAddress(),
+                            Call.newBuilder().setReadCopy(request).build(),
+                            READ_TIMEOUT_MS)
                     .get()
                     .getCopyPart());
         } catch (ExecutionException unavailable) {

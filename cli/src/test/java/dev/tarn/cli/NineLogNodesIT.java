@@ -48,7 +48,13 @@ class NineLogNodesIT {
                         assertThat(after.start(next, Duration.ofMinutes(2))).isEmpty();
                     }
                 }
-                soon().until(() -> cluster.kafka.describeMetadataQuorum().quorumInfo().get().voters().size() == 9);
+                soon().until(() -> cluster.kafka
+                                .describeMetadataQuorum()
+                                .quorumInfo()
+                                .get()
+                                .voters()
+                                .size()
+                        == 9);
                 soon().until(() -> controlCopiesInSync(cluster).size() == 6);
 
                 int holder = controlCopiesInSync(cluster).stream()
@@ -61,11 +67,15 @@ class NineLogNodesIT {
                 soon().until(() -> controlCopiesInSync(cluster).size() == 3);
                 cluster.tarn.tarn("dataset", "create", "late", "--key", "id", "--partitions", "3");
                 cluster.tarn.tarn(
-                        "push", "late", Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n2,b\n").toString());
+                        "push",
+                        "late",
+                        Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n2,b\n")
+                                .toString());
                 assertThat(cluster.tarn.tarn("get", "late", "2").toString()).contains("\"b\"");
 
                 // The two copies that are left in east are one region, which may save nothing.
-                after.kill(after.nodes(node -> node.role() == Role.LOG && node.region().equals("central")));
+                after.kill(after.nodes(
+                        node -> node.role() == Role.LOG && node.region().equals("central")));
                 try (TarnClient client = TarnClient.connect(nine, "east")) {
                     assertThat(client.log().append(Topic.CONTROL, 0, new byte[0]))
                             .failsWithin(Duration.ofSeconds(40));

@@ -49,7 +49,8 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 .collect(Collectors.toMap(partition -> partition, copies::get));
         CompletableFuture<Long> identity = unless(
                         TopicExistsException.class,
-                        admin.createTopics(List.of(new NewTopic(name, first).configs(settings(topic, brokers.copiesPerRegion(topic)))))
+                        admin.createTopics(List.of(new NewTopic(name, first)
+                                        .configs(settings(topic, brokers.copiesPerRegion(topic)))))
                                 .topicId(name))
                 .thenCompose(made -> made.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> description(topic).thenApply(TopicDescription::topicId)))
@@ -121,8 +122,8 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     private boolean moving(Topic topic, TopicDescription found) {
         return layout.ownsBrokers()
                 && found.partitions().stream()
-                        .anyMatch(partition ->
-                                partition.replicas().size() > brokers.regions().size() * brokers.copiesPerRegion(topic));
+                        .anyMatch(partition -> partition.replicas().size()
+                                > brokers.regions().size() * brokers.copiesPerRegion(topic));
     }
 
     /** Settings first: a region's second copy must not make a save by itself. */
@@ -144,21 +145,18 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     }
 
     private CompletableFuture<Void> repairCopies(Topic topic, TopicDescription found) {
-        return future(admin.listPartitionReassignments().reassignments())
-                        .thenCompose(running -> {
-                            long ours = running.keySet().stream()
-                                    .filter(partition ->
-                                            layout.parse(partition.topic()).isPresent())
-                                    .count();
-                            Map<TopicPartition, Optional<NewPartitionReassignment>> next = new HashMap<>();
-                            moves(topic, found).forEach((partition, replicas) -> {
-                                if (ours + next.size() < MOVES_AT_ONCE && !running.containsKey(partition)) {
-                                    next.put(partition, Optional.of(new NewPartitionReassignment(replicas)));
-                                }
-                            });
-                            return future(
-                                    admin.alterPartitionReassignments(next).all());
-                        });
+        return future(admin.listPartitionReassignments().reassignments()).thenCompose(running -> {
+            long ours = running.keySet().stream()
+                    .filter(partition -> layout.parse(partition.topic()).isPresent())
+                    .count();
+            Map<TopicPartition, Optional<NewPartitionReassignment>> next = new HashMap<>();
+            moves(topic, found).forEach((partition, replicas) -> {
+                if (ours + next.size() < MOVES_AT_ONCE && !running.containsKey(partition)) {
+                    next.put(partition, Optional.of(new NewPartitionReassignment(replicas)));
+                }
+            });
+            return future(admin.alterPartitionReassignments(next).all());
+        });
     }
 
     private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
@@ -194,7 +192,8 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     /** With the values that they should have. */
     private List<ConfigEntry> wrongSettings(Topic topic, TopicDescription found, Config actual) {
         // The control log's second copies count until they are gone.
-        int held = found.partitions().get(0).replicas().size() / brokers.regions().size();
+        int held =
+                found.partitions().get(0).replicas().size() / brokers.regions().size();
         int copiesPerRegion = topic.kind() == Topic.Kind.CONTROL ? Math.max(held, brokers.controlCopies()) : 1;
         return settings(topic, copiesPerRegion).entrySet().stream()
                 .filter(wanted -> !wanted.getKey().equals("segment.bytes"))

@@ -49,7 +49,8 @@ class BrokersTest {
         assertThat(six).containsExactly(4, 7, 1, 3, 5, 8);
         assertThat(doubled.repair(Topic.CONTROL, 0, six)).isEqualTo(six);
         assertThat(doubled.repair(Topic.stream(7), 0, List.of(4, 7, 1))).containsExactly(4, 7, 1);
-        assertThat(new Brokers(REGIONS, nine, up, 1).repair(Topic.CONTROL, 0, six)).containsExactly(4, 7, 1);
+        assertThat(new Brokers(REGIONS, nine, up, 1).repair(Topic.CONTROL, 0, six))
+                .containsExactly(4, 7, 1);
     }
 
     private static List<List<Integer>> place(Brokers brokers, int partitions) {

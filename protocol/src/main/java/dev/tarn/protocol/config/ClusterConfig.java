@@ -20,8 +20,10 @@ public record ClusterConfig(
         List<NodeConfig> nodes,
         @Nullable SecurityConfig security,
         @Nullable ExistingKafka kafka,
-        int votersPerRegion) implements Serializable {
-    public ClusterConfig(String id, List<NodeConfig> nodes, @Nullable SecurityConfig security, @Nullable ExistingKafka kafka) {
+        int votersPerRegion)
+        implements Serializable {
+    public ClusterConfig(
+            String id, List<NodeConfig> nodes, @Nullable SecurityConfig security, @Nullable ExistingKafka kafka) {
         this(id, nodes, security, kafka, 1);
     }
 
@@ -52,7 +54,8 @@ public record ClusterConfig(
     private ClusterConfig as(String name, boolean isNode) {
         return security == null
                 ? this
-                : new ClusterConfig(id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka, votersPerRegion);
+                : new ClusterConfig(
+                        id, nodes, new SecurityConfig(security.dir(), name, isNode), kafka, votersPerRegion);
     }
 
     /** In the order of the file. */

@@ -131,7 +131,10 @@ public final class LogEnds {
         var unused = resources
                 .live()
                 .transport()
-                .call(node.guardAddress(), Call.newBuilder().setProveEnds(question).build(), TIMEOUT_MS)
+                .call(
+                        node.guardAddress(),
+                        Call.newBuilder().setProveEnds(question).build(),
+                        TIMEOUT_MS)
                 .whenCompleteAsync(
                         (reply, failure) -> {
                             if (failure != null) {
