@@ -35,5 +35,4 @@ memory. It would be the better log only if saves had to take under about 200 ms.
 Kafka's cost is in busy partitions. On disks of 3,000 IOPS with 96 writers, 36 copies a broker gave a save p99 of 7.6 s,
 and 3 copies 0.58 s.
 
-**The supervisor is not part of Tarn yet.** It was not tried with pushes, packet loss or long faults, any of which might
-get a healthy node fenced.
+[The log's supervisor](log-supervisor.md) says what became of the prototype.

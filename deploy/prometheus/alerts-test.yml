@@ -30,6 +30,17 @@ tests:
       - expr: count by (node) (ALERTS{alertname="TarnReplicaCorrupt", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{node="a"}', value: 1}]
+  - name: A bench is reported through a change of the quorum's leader, and a cut link too
+    interval: 1m
+    input_series:
+      - {series: 'tarn_log_benched{node="a", log_node="c"}', values: 1 1 0 0}
+      - {series: 'tarn_log_benched{node="b", log_node="c"}', values: 0 0 1 1}
+      - {series: 'tarn_log_link_round_trip_seconds{node="a", to="west"}', values: Inf Inf Inf Inf}
+      - {series: 'tarn_log_link_round_trip_seconds{node="a", to="central"}', values: 0.03x3}
+    promql_expr_test:
+      - expr: count by (log_node, to) (ALERTS{alertname=~"TarnLogNodeBenched|TarnLogLinkBad", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{log_node="c"}', value: 1}, {labels: '{to="west"}', value: 1}]
   - name: A clock that stays behind is reported
     interval: 1m
     input_series:

@@ -18,6 +18,27 @@ groups:
         annotations:
           summary: "{{ $labels.node }} lacks saved writes, so one more failure stops writing. Its log says why."
           runbook: docs/runbook.md#a-log-node-waits-or-refuses
+      - alert: TarnLogNodeBenched
+        expr: max by (log_node) (tarn_log_benched) == 1
+        for: 2m
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "{{ $labels.log_node }} is slow, and the log saves without it. `tarn status` says whether its disk or its links are."
+          runbook: docs/runbook.md#a-log-node-is-slow-or-a-link-is-cut
+      - alert: TarnLogNodeSlow
+        expr: max by (log_node) (tarn_log_slow) == 1
+        for: 1m
+        labels: {promise: saved, severity: page}
+        annotations:
+          summary: "{{ $labels.log_node }} is slow and can't be spared, so writes wait for it."
+          runbook: docs/runbook.md#a-log-node-is-slow-or-a-link-is-cut
+      - alert: TarnLogLinkBad
+        expr: tarn_log_link_round_trip_seconds > 0.25
+        for: 2m
+        labels: {promise: saved, severity: ticket}
+        annotations:
+          summary: "The link from {{ $labels.region }} to {{ $labels.to }} is slow or cut."
+          runbook: docs/runbook.md#a-log-node-is-slow-or-a-link-is-cut
       - alert: TarnLogNodeWaiting
         expr: tarn_log_waiting == 1
         for: 3m
@@ -183,6 +204,13 @@ groups:
         labels: {promise: served, severity: ticket}
         annotations:
           summary: "The servers' read p99 in {{ $labels.region }} is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#other-alerts
+      - alert: TarnGatewayDown
+        expr: up{job="tarn", role="gateway"} == 0
+        for: 1m
+        labels: {promise: served, severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is down."
           runbook: docs/runbook.md#other-alerts
       - alert: TarnNodeDown
         expr: up{job="tarn"} == 0 or tarn_ready == 0

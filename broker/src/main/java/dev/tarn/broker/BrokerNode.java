@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.broker.supervisor.Supervisor;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.net.RpcServer;
@@ -61,6 +62,7 @@ public final class BrokerNode implements RunningNode {
     private final Peers peers;
     private final Ticker ticker;
     private final Timekeeper timekeeper;
+    private final Supervisor supervisor;
     private final Thread starter;
     private final NodeParts parts;
     private final Health health;
@@ -88,6 +90,7 @@ public final class BrokerNode implements RunningNode {
         }
         peers = new Peers(layout, node, transport);
         proofs = new EndProofs(layout);
+        supervisor = new Supervisor(layout, node, transport, this::kafka);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         parts = new NodeParts(
@@ -149,14 +152,17 @@ public final class BrokerNode implements RunningNode {
                 .description("This node's copies of partitions that are not in sync")
                 .register(metrics);
         broker.timekeeper.start(broker.transport, metrics);
+        broker.supervisor.start(metrics);
         broker.starter.start();
         return broker;
     }
 
-    /** Whether the node has caught up on every partition since it started, and is neither fenced nor refusing. */
+    /** Whether the node has caught up on every partition since it started, hears the quorum, and is neither fenced nor refusing. */
     @Override
     public boolean ready() {
-        return !closed && runner().filter(KafkaRunner::isReady).isPresent();
+        return !closed
+                && supervisor.hearsQuorum()
+                && runner().filter(KafkaRunner::isReady).isPresent();
     }
 
     private void joinOrHalt() {
@@ -209,8 +215,9 @@ public final class BrokerNode implements RunningNode {
     }
 
     private NodeReport.Builder report() {
-        return NodeReport.newBuilder()
-                .setReady(ready())
+        NodeReport.Builder report = NodeReport.newBuilder().setVitals(supervisor.vitals());
+        supervisor.supervision().ifPresent(report::setSupervision);
+        return report.setReady(ready())
                 .setClock(timekeeper.report())
                 .setDisk(health.report().putAllRefusing(refusals()));
     }
@@ -306,6 +313,7 @@ public final class BrokerNode implements RunningNode {
     @Override
     public void close() {
         closed = true;
+        supervisor.close();
         starter.interrupt();
         Uninterruptibles.joinUninterruptibly(starter, STOP_TIMEOUT);
         runner().ifPresent(KafkaRunner::close);

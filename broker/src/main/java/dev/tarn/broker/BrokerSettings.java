@@ -90,7 +90,8 @@ final class BrokerSettings {
         set("controller.quorum.request.timeout.ms", 1000);
         set("socket.connection.setup.timeout.ms", 1000);
         set("socket.connection.setup.timeout.max.ms", 1500);
-        set("leader.imbalance.check.interval.seconds", 30);
+        // The supervisor does that, unless a link is cut.
+        set("auto.leader.rebalance.enable", false);
         // A node that starts alone waits for the others rather than exiting.
         set("initial.broker.registration.timeout.ms", Integer.MAX_VALUE);
     }

@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import dev.tarn.broker.supervisor.BenchingController;
+import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.CompareDisks;
 import java.lang.reflect.Field;
@@ -13,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
-import kafka.server.ControllerServer;
 import kafka.server.InitialFetchState;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
 import org.apache.kafka.common.metrics.Quota;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
@@ -47,7 +49,7 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
 
 /** Kafka's server, with its part in the quorum and its broker started one at a time so that the guard can act in between. */
-final class EmbeddedKafka implements AutoCloseable {
+final class EmbeddedKafka implements Supervised, AutoCloseable {
     /** Handing over leadership needs a quorum, which is gone when the whole cluster stops at once. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -55,7 +57,7 @@ final class EmbeddedKafka implements AutoCloseable {
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
-    private final @Nullable ControllerServer voter;
+    private final @Nullable BenchingController voter;
     private final MetadataWatch metadata;
     private volatile @Nullable GuardedBroker broker;
     private volatile boolean quorumStarted;
@@ -78,7 +80,7 @@ final class EmbeddedKafka implements AutoCloseable {
                 new StandardFaultHandlerFactory(),
                 ServerSocketFactory.INSTANCE);
         voter = config.processRoles().contains(ProcessRole.ControllerRole)
-                ? new ControllerServer(shared, KafkaRaftServer.configSchema(), stored._2())
+                ? new BenchingController(shared, KafkaRaftServer.configSchema(), stored._2())
                 : null;
         metadata = new MetadataWatch(
                 voter != null ? () -> {} : () -> shared.raftManager().raftLog().flush(false));
@@ -122,8 +124,28 @@ final class EmbeddedKafka implements AutoCloseable {
         started.startup();
     }
 
-    /** The epoch in which this node leads the quorum, if it does. */
-    Optional<Integer> leadsEpoch() {
+    @Override
+    public Optional<MetadataImage> image() {
+        return metadata.image();
+    }
+
+    @Override
+    public Optional<BenchingController> voter() {
+        return Optional.ofNullable(voter).filter(_ -> quorumStarted);
+    }
+
+    @Override
+    public void resign(int epoch) {
+        raft().ifPresent(raft -> raft.resign(epoch));
+    }
+
+    @Override
+    public long bytesHeld() {
+        return logs().orElse(List.of()).stream().mapToLong(UnifiedLog::size).sum();
+    }
+
+    @Override
+    public Optional<Integer> leadsEpoch() {
         return raft().map(KafkaRaftClient::leaderAndEpoch)
                 .filter(current -> current.isLeader(id))
                 .map(LeaderAndEpoch::epoch);

@@ -43,6 +43,9 @@ final class ChaosCommand extends Subcommand {
     @Option(names = "--servers", paramLabel = "N", description = "Server processes in each region. Default: 4.")
     private int servers = Layout.DEFAULT_SERVERS;
 
+    @Option(names = "--large-log", description = "Three log nodes in each region, in place of one.")
+    private boolean largeLog;
+
     @Option(names = "--dir", paramLabel = "D", description = "For reports and logs. Default: a new temporary folder.")
     private @Nullable Path dir;
 
@@ -64,8 +67,10 @@ final class ChaosCommand extends Subcommand {
         if (servers < Layout.DEFAULT_SERVERS) {
             throw wrongUsage("--servers must be at least " + Layout.DEFAULT_SERVERS);
         }
-        List<Scenario> scenarios = checkUsage(
-                () -> names.stream().flatMap(name -> resolve(name).stream()).toList());
+        List<Scenario> scenarios = checkUsage(() -> names.stream()
+                .flatMap(name -> resolve(name).stream())
+                .map(scenario -> largeLog ? scenario.withLargeLog() : scenario)
+                .toList());
         Layout layout = checkUsage(() -> port == null ? Layout.onFreePorts(servers) : new Layout(servers, port));
         Path folder = dir == null ? Files.createTempDirectory("tarn-chaos") : dir.toAbsolutePath();
         note("Seed " + seed + ". Reports go to " + folder);

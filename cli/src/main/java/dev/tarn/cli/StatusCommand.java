@@ -97,7 +97,8 @@ final class StatusCommand extends Subcommand {
                         .addAll(overview.path("troubles")),
                 new Listing("refusals", "name", "writes_refused")
                         .addAll(overview.path("datasets").findParents("writes_refused")),
-                new Listing("nodes", "name", "role", "state").addAll(troubledNodes(regions)),
+                new Listing("nodes", "name", "role", "state", "cause").addAll(troubledNodes(regions)),
+                new Listing("log links", "link", "state", "hub").addAll(overview.path("log_links")),
                 new Listing("log disks", "node", "state", "copy", "cause").addAll(overview.path("log_disks")));
         print(
                 overview,

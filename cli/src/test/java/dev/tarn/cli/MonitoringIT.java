@@ -66,7 +66,7 @@ class MonitoringIT {
             assertThat(overview.get("regions")).allSatisfy(region -> {
                 assertThat(region.get("history")).isNotEmpty();
                 assertThat(region.get("nodes").findValuesAsText("state"))
-                        .containsExactlyInAnyOrder("up", "active", "standby", "unchecked", "up", "up", "up", "up");
+                        .containsExactlyInAnyOrder("up", "active", "standby", "up", "up", "up", "up", "up");
             });
         });
         assertThat(cluster.run("status").stdout()).containsPattern("watched +\\w+ +held +west +\\d+ +6 +6");

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.DiskHealth;
+import dev.tarn.proto.LogVitals;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerVitals;
@@ -28,8 +29,6 @@ final class NodeRows {
         ACTIVE(false),
         STANDBY(false),
         DRAINED(false),
-        /** Nothing watches a gateway but its metrics. */
-        UNCHECKED(false),
         /** As likely removed since the cluster file was read as yet to start. */
         NOT_JOINED(false),
         CATCHING_UP(true),
@@ -38,6 +37,11 @@ final class NodeRows {
         WAITING(true),
         REFUSING(true),
         DAMAGED(true),
+        BENCHED(true),
+        SLOW(true),
+        NO_QUORUM(true),
+        OUT_OF_SYNC(true),
+        NEARLY_FULL(true),
         WRONG_CLOCK(true),
         TIME_IN_DOUBT(true),
         UNKNOWN(true),
@@ -52,17 +56,26 @@ final class NodeRows {
 
     private final Overview overview;
     private final String region;
+    private final LogRows log;
     private final ArrayNode rows = JsonNodeFactory.instance.arrayNode();
 
     NodeRows(Overview overview, String region) {
         this.overview = overview;
         this.region = region;
+        log = LogRows.of(overview.reports().values());
     }
 
     ArrayNode toJson() {
         for (NodeConfig node : overview.cluster().nodes()) {
             if (node.region().equals(region) && !overview.state().containsServers(node.name())) {
-                add(node.name(), node.role(), state(node));
+                ObjectNode row = add(node.name(), node.role(), state(node));
+                NodeReport report = overview.reports().get(node.name());
+                if (report != null && report.hasVitals()) {
+                    row.put("cause", log.cause(node.name()))
+                            .put("sync_micros", report.getVitals().getSyncMicros())
+                            .put("copies_behind", report.getVitals().getCopiesBehind())
+                            .put("free_disk_bytes", report.getVitals().getFreeBytes());
+                }
             }
         }
         Map<String, ServerVitals> vitals =
@@ -74,9 +87,9 @@ final class NodeRows {
     private State state(NodeConfig node) {
         NodeReport report = overview.reports().get(node.name());
         return switch (node.role()) {
-            case GATEWAY -> State.UNCHECKED;
+            case GATEWAY -> state(report, State.UP);
             case SERVER -> State.NOT_JOINED;
-            case LOG -> logState(report);
+            case LOG -> logState(node.name(), report);
             case CONTROLLER ->
                 state(
                         report,
@@ -84,17 +97,35 @@ final class NodeRows {
         };
     }
 
-    private static State logState(@Nullable NodeReport report) {
-        DiskHealth disk = report == null ? DiskHealth.getDefaultInstance() : report.getDisk();
+    private State logState(String name, @Nullable NodeReport report) {
+        if (log.supervision().containsBenched(name)) {
+            return State.BENCHED;
+        }
+        if (report == null) {
+            return State.DOWN;
+        }
+        DiskHealth disk = report.getDisk();
         if (!disk.getWaiting().isEmpty()) {
             return State.WAITING;
         }
         if (disk.getRefusingCount() > 0) {
             return State.REFUSING;
         }
-        return disk.getDamagedCount() > 0
-                ? State.DAMAGED
-                : state(report, report == null ? State.UP : state(report.getClock()));
+        if (disk.getDamagedCount() > 0) {
+            return State.DAMAGED;
+        }
+        if (log.supervision().containsSlow(name)) {
+            return State.SLOW;
+        }
+        LogVitals vitals = report.getVitals();
+        if (vitals.getQuorumSilent()) {
+            return State.NO_QUORUM;
+        }
+        if (vitals.getCopiesBehind() > 0) {
+            return State.OUT_OF_SYNC;
+        }
+        State state = state(report, state(report.getClock()));
+        return state == State.UP && LogRows.isNearlyFull(vitals) ? State.NEARLY_FULL : state;
     }
 
     private static State state(@Nullable NodeReport report, State ifReady) {

@@ -31,7 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * How the whole cluster stands. Servers are never asked: each region's active controller has their reports already.
  *
- * @param reports by name, of the controllers and log nodes that answered
+ * @param reports by name, of the controllers, log nodes and gateways that answered
  */
 public record Overview(ClusterConfig cluster, ClusterState state, Map<String, NodeReport> reports) {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -42,8 +42,11 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         Admin admin = client.admin();
         Map<String, NodeReport> reports = new ConcurrentHashMap<>();
         CompletableFuture<?>[] calls = cluster.nodes().stream()
-                .filter(node -> node.role() == Role.CONTROLLER || node.role() == Role.LOG)
-                .map(node -> admin.describeNode(node, TIMEOUT).thenAccept(report -> reports.put(node.name(), report)))
+                .filter(node -> node.role() != Role.SERVER)
+                .map(node -> (node.role() == Role.GATEWAY
+                                ? Gateways.check(node, TIMEOUT)
+                                : admin.describeNode(node, TIMEOUT))
+                        .thenAccept(report -> reports.put(node.name(), report)))
                 .toArray(CompletableFuture[]::new);
         return CompletableFuture.allOf(calls).handle((_, _) -> new Overview(cluster, admin.state(), reports));
     }
@@ -58,6 +61,7 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
         ArrayNode troubles = overview.putArray("troubles");
         ArrayNode logDisks = overview.putArray("log_disks");
         new TreeMap<>(reports).forEach((node, report) -> logDisks.addAll(DiskRows.of(node, report.getDisk())));
+        overview.putArray("log_links").addAll(LogRows.of(reports.values()).links());
         addLogTroubles(troubles);
         for (String region : cluster.regions()) {
             report(region).getTroublesList().forEach(trouble -> describe(trouble, troubles.addObject()));

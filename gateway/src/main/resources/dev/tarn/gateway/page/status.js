@@ -12,7 +12,7 @@ const FEW_SERVERS = 60;
 const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 const TONES = {
   healthy: 'good', up: 'good', active: 'good', standby: 'good',
-  drained: 'calm', unchecked: 'calm', 'log only': 'calm', unknown: 'calm', held: 'calm', writing: 'calm',
+  drained: 'calm', 'log only': 'calm', unknown: 'calm', held: 'calm', writing: 'calm',
   sealed: 'calm', 'not joined': 'calm', down: 'bad', unreachable: 'bad', impaired: 'bad', full: 'bad',
   'read-only': 'bad', aborted: 'bad',
 };

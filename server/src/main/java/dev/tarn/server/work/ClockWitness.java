@@ -49,7 +49,7 @@ public final class ClockWitness {
         return new ClockWitness(loop, failures -> {
             NodeConfig node = logNodes.get(Math.floorMod(first + failures, logNodes.size()));
             return transport
-                    .call(node.host() + ":" + node.guardPort(), call, TIMEOUT_MS)
+                    .call(node.guardAddress(), call, TIMEOUT_MS)
                     .thenApply(reply -> reply.getNodeReport().getClock());
         });
     }

@@ -29,15 +29,18 @@ public final class Demands {
     }
 
     public void within(String demand, long limitMs, ToLongFunction<Figures> measureMs) {
-        boolean binding = Runtime.getRuntime().availableProcessors() >= CORES_FOR_TIMING;
-        demands.add(figures -> {
+        timed(figures -> {
             long measuredMs = measureMs.applyAsLong(figures);
-            Finding.Status missed = binding ? Finding.Status.FAILED : Finding.Status.SLOW;
-            return new Finding(
-                    demand + " within " + limitMs / 1000 + " s",
-                    measuredMs <= limitMs ? Finding.Status.MET : missed,
-                    "%,d ms".formatted(measuredMs));
+            return Finding.of(
+                    demand + " within " + limitMs / 1000 + " s", measuredMs <= limitMs, "%,d ms".formatted(measuredMs));
         });
+    }
+
+    void timed(Function<Figures, Finding> demand) {
+        boolean binding = Runtime.getRuntime().availableProcessors() >= CORES_FOR_TIMING;
+        demands.add(demand.andThen(found -> found.status() == Finding.Status.FAILED && !binding
+                ? new Finding(found.demand(), Finding.Status.SLOW, found.measured())
+                : found));
     }
 
     void notRun(String reason) {

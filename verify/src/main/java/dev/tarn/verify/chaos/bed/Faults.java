@@ -139,6 +139,39 @@ public final class Faults {
         }
     }
 
+    public void slowRegion(String region, int roundTripMs) {
+        timeline.accept("Make round trips to " + region + " take " + roundTripMs + " ms");
+        REGIONS.stream()
+                .filter(other -> !other.equals(region))
+                .forEach(other -> bed.network().setRoundTrip(region, other, roundTripMs));
+    }
+
+    public void losePackets(double share) {
+        timeline.accept("Lose %.0f%% of the packets between regions".formatted(100 * share));
+        bed.network().setLoss(share);
+    }
+
+    /** Of a log node. Returns whether the machine can do it. */
+    public boolean slowDisk(LocalNode node, long syncMs) {
+        tell("Take " + syncMs + " ms for each sync, one at a time, on", List.of(node));
+        bed.disks().setSyncMs(node, syncMs);
+        return canImitateDisks();
+    }
+
+    /** The log nodes see only so much free space. Returns whether the machine can do it. */
+    public boolean leaveFree(List<LocalNode> nodes, long bytes) {
+        tell("Leave " + (bytes >> 20) + " MiB free on", nodes);
+        nodes.forEach(node -> bed.disks().setFreeBytes(node, bytes));
+        return canImitateDisks();
+    }
+
+    private boolean canImitateDisks() {
+        if (!bed.disks().isAvailable()) {
+            cannotDo.accept("A slow or nearly full disk needs a C compiler, as cc");
+        }
+        return bed.disks().isAvailable();
+    }
+
     /** Sets a region's wall clocks from its next start on. Returns whether the machine can do it. */
     public boolean skewClocks(String region, int seconds) {
         List<LocalNode> nodes = bed.nodes(region);
@@ -177,6 +210,7 @@ public final class Faults {
     public void heal() {
         timeline.accept("Heal");
         bed.network().heal();
+        bed.disks().heal();
         paused.parallelStream().forEach(LocalNode::resume);
         full.forEach(node -> Disks.setFull(node, false));
         List.of(paused, full, killed).forEach(Set::clear);

@@ -84,8 +84,19 @@ public final class Network implements AutoCloseable {
         REGIONS.forEach(from -> REGIONS.forEach(to -> route(from, to).delayMs = from.equals(to) ? 0 : ms / 2));
     }
 
+    void setRoundTrip(String one, String other, int ms) {
+        route(one, other).delayMs = ms / 2;
+        route(other, one).delayMs = ms / 2;
+    }
+
+    void setLoss(double share) {
+        REGIONS.forEach(from -> REGIONS.forEach(to -> route(from, to).loss = from.equals(to) ? 0 : share));
+    }
+
     void heal() {
         REGIONS.forEach(from -> REGIONS.forEach(to -> route(from, to).cut = false));
+        setLoss(0);
+        resetRoundTrips();
     }
 
     /** For {@code -Djdk.net.hosts.file}. */
@@ -161,18 +172,19 @@ public final class Network implements AutoCloseable {
 
     private static ClusterConfig withHosts(ClusterConfig cluster, Function<String, String> hostOfRegion) {
         return new ClusterConfig(
-                cluster.id(),
-                cluster.nodes().stream()
-                        .map(node -> new NodeConfig(
-                                node.name(),
-                                node.role(),
-                                node.region(),
-                                node.zone(),
-                                hostOfRegion.apply(node.region()),
-                                addressFrom(node.region(), node.region()),
-                                node.port(),
-                                node.dir()))
-                        .toList());
+                        cluster.id(),
+                        cluster.nodes().stream()
+                                .map(node -> new NodeConfig(
+                                        node.name(),
+                                        node.role(),
+                                        node.region(),
+                                        node.zone(),
+                                        hostOfRegion.apply(node.region()),
+                                        addressFrom(node.region(), node.region()),
+                                        node.port(),
+                                        node.dir()))
+                                .toList())
+                .withVotersPerRegion(cluster.votersPerRegion());
     }
 
     private static String hostName(String region) {

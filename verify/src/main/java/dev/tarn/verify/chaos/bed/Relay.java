@@ -9,12 +9,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one direction of a connection on over a route. Both channels are on one event loop. */
 final class Relay extends ChannelInboundHandlerAdapter {
     private static final int WINDOW_BYTES = 4 << 20;
+    /** Linux waits this long beyond a round trip. */
+    private static final long RESEND_MS = 200;
+
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Without bytes, it is the end of the stream, which is delayed and cut like the rest. */
@@ -55,7 +59,13 @@ final class Relay extends ChannelInboundHandlerAdapter {
     }
 
     private void send(byte @Nullable [] bytes) {
-        underWay.add(new Packet(bytes, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(route.delayMs)));
+        long delayMs = route.delayMs;
+        for (long resendMs = RESEND_MS + 2 * delayMs;
+                ThreadLocalRandom.current().nextDouble() < route.loss;
+                resendMs *= 2) {
+            delayMs += resendMs;
+        }
+        underWay.add(new Packet(bytes, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs)));
         if (underWay.size() == 1) {
             deliver();
         }

@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -38,17 +39,24 @@ public final class Testbed implements AutoCloseable {
     private final LocalCluster cluster;
     private final Network network = new Network();
     private final NettyTransport direct;
+    private final ImitatedDisks disks;
 
-    /** Starts no node yet. */
     public Testbed(Path dir, Layout layout) {
+        this(dir, layout, false);
+    }
+
+    /** Starts no node yet. A large log has three nodes in each region, which all vote. */
+    public Testbed(Path dir, Layout layout, boolean largeLog) {
         this.dir = dir.toAbsolutePath();
-        cluster = LocalCluster.create(dir, layout, config -> Network.place(withoutGateways(config)));
+        cluster = LocalCluster.create(
+                dir, layout, config -> Network.place(largeLog ? withLargeLog(config) : withoutGateways(config)));
         cluster.tieToThisProcess();
         direct = new NettyTransport(cluster.config(), 1);
         try {
             for (String region : REGIONS) {
                 Files.writeString(hostsFile(region), Network.hostsFile(region));
             }
+            disks = new ImitatedDisks(this.dir);
             cluster.nodes().forEach(node -> wrap(node, List.of()));
             network.start(cluster.config());
         } catch (IOException e) {
@@ -182,8 +190,17 @@ public final class Testbed implements AutoCloseable {
         return network;
     }
 
-    /** From the node's next start. */
-    public void wrap(LocalNode node, List<String> wrapper) {
+    ImitatedDisks disks() {
+        return disks;
+    }
+
+    public boolean hasLargeLog() {
+        return nodes(Role.LOG).size() > REGIONS.size();
+    }
+
+    /** From the node's next start. A log node that has no other wrapper gets the one that imitates disks. */
+    public void wrap(LocalNode node, List<String> given) {
+        List<String> wrapper = given.isEmpty() && node.config().role() == Role.LOG ? disks.wrapper(node) : given;
         node.setOptions(new NodeOptions(
                 List.of("-Djdk.net.hosts.file=" + hostsFile(node.config().region())), wrapper));
     }
@@ -212,5 +229,22 @@ public final class Testbed implements AutoCloseable {
                 config.nodes().stream()
                         .filter(node -> node.role() != Role.GATEWAY)
                         .toList());
+    }
+
+    /** The two more take the ports of each region's gateway and standby controller. */
+    private static ClusterConfig withLargeLog(ClusterConfig config) {
+        List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+        for (String region : REGIONS) {
+            List<NodeConfig> spare = List.of(
+                    config.nodes(Role.CONTROLLER, region).getLast(),
+                    config.nodes(Role.GATEWAY, region).getFirst());
+            for (NodeConfig node : spare) {
+                String name = region + "-log-" + (2 + spare.indexOf(node));
+                String dir = Path.of(node.dir()).resolveSibling(name).toString();
+                nodes.remove(node);
+                nodes.add(new NodeConfig(name, Role.LOG, region, name, node.host(), node.listen(), node.port(), dir));
+            }
+        }
+        return new ClusterConfig(config.id(), List.copyOf(nodes)).withVotersPerRegion(3);
     }
 }

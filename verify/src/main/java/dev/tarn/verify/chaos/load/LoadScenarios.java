@@ -21,6 +21,15 @@ public final class LoadScenarios {
             new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
             new Scenario("hot-prefix", "One prefix is read far more than its replicas can take", Overload::hotPrefix),
             new Scenario("sick-server", "One server is paused, limps or dies, and reads stay quick", Tails::sickServer),
+            new Scenario(
+                    "log-no-fault",
+                    "Pushes at full speed, then 3% packet loss, and no log node is benched",
+                    BusyLog::noFault),
+            new Scenario(
+                    "push-region-loss",
+                    "A region is destroyed during a push, soon after another was rebuilt",
+                    BusyLog::regionDestroyed),
+            new Scenario("log-refill", "A region's log nodes return empty, and saves stay quick", BusyLog::refill),
             new Scenario("level-pushes", "Resources level off over 20 pushes under a stream", Levels::pushes),
             new Scenario("level-stream", "Resources level off under a stream with no push", Levels::stream));
 

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /** Servers come back with empty disks. */
 final class Rebuilds {
-    private static final String DATA = "value_bytes = 1024\nbatch_keys = 100\npartitions = 72\nreads_per_second = 0\n";
+    static final String DATA = "value_bytes = 1024\nbatch_keys = 100\npartitions = 72\nreads_per_second = 0\n";
     private static final int CLIENTS = 2;
     private static final int DRAIN_SECOND = 10;
     private static final int WARMUP_SECONDS = 15;

@@ -5,7 +5,7 @@ import static dev.tarn.local.Layout.REGIONS;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
-import dev.tarn.status.Overview;
+import dev.tarn.verify.chaos.LogWatch;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
 import dev.tarn.verify.check.Checker;
@@ -123,13 +123,7 @@ final class Clocks {
                         "The metrics show the clock at %+d s".formatted(seconds),
                         Math.abs(shown - seconds) < 1,
                         "%+.2f s".formatted(shown));
-        String state =
-                run.await("The status", Overview.gather(run.client(region))).toJson().findParents("troubled").stream()
-                        .filter(row ->
-                                row.path("name").asText().equals(log.getFirst().name()))
-                        .map(row -> row.path("state").asText())
-                        .findFirst()
-                        .orElse("missing");
+        String state = LogWatch.state(LogWatch.status(run, region), log.getFirst());
         run.demand().that("The status shows it too", state.equals(seconds == 0 ? "up" : "wrong clock"), state);
     }
 }

@@ -51,6 +51,13 @@ public final class Scenarios {
                     "controllers-down", "All controllers are down, and then a leader dies", Outages::controllersDown),
             new Scenario("log-down", "The whole log is down", Outages::logDown),
             new Scenario(
+                    "slow-region",
+                    "Round trips to the region that leads the log's quorum take 800 ms; then it dies",
+                    SlowLog::region),
+            new Scenario("slow-disk", "A log node's disk is slow; then it is needed after all", SlowLog::disk),
+            new Scenario("link-cut", "One link between two regions is cut", SlowLog::link),
+            new Scenario("log-full", "The log runs out of space for pushes, and then for writes", LogShortages::full),
+            new Scenario(
                     "corrupt-file",
                     "A bit flips in a base and in a stream store, and a file's tail is torn",
                     Damage::corruptFiles),
@@ -78,11 +85,18 @@ public final class Scenarios {
                     "Counters and lists go through a cut, two canaries, a lost region, a rebuild and a rollback",
                     Releases::merges));
 
+    /** Too long for every run of the tests. */
+    private static final Scenario REGION_AND_NODE = new Scenario(
+                    "region-and-node", "A region and one more log node are down", LogShortages::regionAndNode)
+            .withLargeLog();
+
     private Scenarios() {}
 
     /** With those that measure speed, which need a quiet machine. */
     public static List<Scenario> listed() {
-        return Stream.concat(ALL.stream(), LoadScenarios.ALL.stream()).toList();
+        return Stream.of(ALL, List.of(REGION_AND_NODE), LoadScenarios.ALL)
+                .flatMap(List::stream)
+                .toList();
     }
 
     public static Scenario named(String name) {

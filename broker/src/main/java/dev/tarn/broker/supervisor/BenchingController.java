@@ -1,0 +1,49 @@
+package dev.tarn.broker.supervisor;
+
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Set;
+import kafka.server.ControllerServer;
+import kafka.server.SharedServer;
+import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
+import org.apache.kafka.controller.Controller;
+import org.apache.kafka.metadata.KafkaConfigSchema;
+import org.apache.kafka.metadata.bootstrap.BootstrapMetadata;
+
+/**
+ * Kafka's voter, which reads each heartbeat of a benched broker as a wish to be fenced. A fenced broker leads nothing and
+ * is in no in-sync set, but goes on copying. Kafka has no hook for this, but it keeps its controller in a Scala variable,
+ * whose setter can be overridden.
+ */
+public final class BenchingController extends ControllerServer {
+    private volatile Set<Integer> benched = Set.of();
+
+    public BenchingController(SharedServer shared, KafkaConfigSchema schema, BootstrapMetadata bootstrap) {
+        super(shared, schema, bootstrap);
+    }
+
+    void bench(Set<Integer> brokers) {
+        benched = brokers;
+    }
+
+    @Override
+    public String loggerName() {
+        return ControllerServer.class.getName();
+    }
+
+    @Override
+    public void controller_$eq(Controller stock) {
+        super.controller_$eq(Reflection.newProxy(Controller.class, (_, method, arguments) -> {
+            if (method.getName().equals("processBrokerHeartbeat")
+                    && arguments[1] instanceof BrokerHeartbeatRequestData heartbeat
+                    && benched.contains(heartbeat.brokerId())) {
+                heartbeat.setWantFence(true);
+            }
+            try {
+                return method.invoke(stock, arguments);
+            } catch (InvocationTargetException thrown) {
+                throw thrown.getCause();
+            }
+        }));
+    }
+}

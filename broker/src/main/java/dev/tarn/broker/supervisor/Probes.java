@@ -1,0 +1,82 @@
+package dev.tarn.broker.supervisor;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.LogVitals;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.RegionLink;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.Transport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** A voter's timed calls to every other log node. Calls overlap, so answers keep coming over a slow link. */
+final class Probes {
+    private static final Call ASK =
+            Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
+    private static final long TIMEOUT_MS = 2_500;
+
+    /** Three calls, and as long as TCP takes to resend a packet. */
+    private static final long SILENT_MS = 700;
+
+    private record Answer(long atMs, long roundTripMs, LogVitals vitals) {}
+
+    private final List<NodeConfig> others;
+    private final Transport transport;
+    private final LongSupplier clockMs;
+    private final Map<NodeConfig, Answer> answers = new ConcurrentHashMap<>();
+
+    Probes(List<NodeConfig> others, Transport transport, LongSupplier clockMs) {
+        this.others = others;
+        this.transport = transport;
+        this.clockMs = clockMs;
+    }
+
+    void send() {
+        for (NodeConfig node : others) {
+            long sentMs = clockMs.getAsLong();
+            var unused = transport.call(node.guardAddress(), ASK, TIMEOUT_MS).thenAccept(reply -> {
+                long nowMs = clockMs.getAsLong();
+                answers.put(
+                        node,
+                        new Answer(nowMs, nowMs - sentMs, reply.getNodeReport().getVitals()));
+            });
+        }
+    }
+
+    Map<NodeConfig, LogVitals> heard() {
+        Map<NodeConfig, LogVitals> heard = new HashMap<>();
+        answers.forEach((node, answer) -> {
+            if (isRecent(answer)) {
+                heard.put(node, answer.vitals);
+            }
+        });
+        return heard;
+    }
+
+    /** For longer than packet loss explains, though Kafka may not have noticed yet. */
+    boolean isGone(NodeConfig node) {
+        Answer answer = answers.get(node);
+        return answer != null && clockMs.getAsLong() - answer.atMs > 2 * SILENT_MS;
+    }
+
+    /** A region is as near as its nearest node, so one dead or busy node says nothing about a link. */
+    RegionLink linkTo(String region) {
+        OptionalLong roundTripMs = answers.entrySet().stream()
+                .filter(answer -> answer.getKey().region().equals(region) && isRecent(answer.getValue()))
+                .mapToLong(answer -> answer.getValue().roundTripMs)
+                .min();
+        return RegionLink.newBuilder()
+                .setRegion(region)
+                .setSilent(roundTripMs.isEmpty())
+                .setRoundTripMs((int) roundTripMs.orElse(0))
+                .build();
+    }
+
+    private boolean isRecent(Answer answer) {
+        return clockMs.getAsLong() - answer.atMs < SILENT_MS;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tarn.broker.supervisor;
+
+import java.util.Optional;
+import org.apache.kafka.image.MetadataImage;
+
+/** What the supervisor needs of its node's Kafka. Any thread may call. */
+public interface Supervised {
+    /** As far as this node has heard. */
+    Optional<MetadataImage> image();
+
+    /** The epoch in which this node leads the quorum, if it does. */
+    Optional<Integer> leadsEpoch();
+
+    void resign(int epoch);
+
+    /** Once it has started, on a node that votes. */
+    Optional<BenchingController> voter();
+
+    /** The size of all its copies. */
+    long bytesHeld();
+}

@@ -1,0 +1,248 @@
+package dev.tarn.broker.supervisor;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.tarn.broker.supervisor.Verdicts.Verdict;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.LogVitals;
+import dev.tarn.proto.Supervision;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.runtime.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the log saving while a disk, a region or a link is slow or cut, which Kafka alone does only for the dead.
+ *
+ * <p>Every log node measures itself. Every voter also calls all the others and judges them, so that a new leader of the
+ * quorum has its verdicts ready. Only that leader's have any effect, so regions can't evict each other. It can resign, have
+ * brokers fenced, and elect leaders from among the copies in sync. Kafka does all three by itself in a failover, so
+ * nothing that the supervisor believes can lose a record.
+ */
+public final class Supervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final long JUDGE_MS = 100;
+    private static final long PROBE_MS = 200;
+    private static final long SAMPLE_MS = 500;
+
+    /** How often leaders go back to their usual brokers. Kafka's own timer for that would undo a hub. */
+    private static final long REBALANCE_MS = 30_000;
+
+    private final KafkaLayout layout;
+    private final NodeConfig self;
+    private final List<String> regions;
+    private final Supplier<Optional<? extends Supervised>> kafka;
+    private final SyncProbe syncs;
+    private final Probes probes;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tarn-log-supervisor").daemon().factory());
+    private volatile LogVitals sampled = LogVitals.getDefaultInstance();
+    private volatile Optional<Supervision> supervision = Optional.empty();
+    private final LongAdder actions = new LongAdder();
+    // Only the thread touches these.
+    private final Vitals vitals;
+    private final Verdicts verdicts;
+    private final Bench bench = new Bench();
+    private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
+    private long rebalancedMs = nowMs();
+    private int resignedEpoch = -1;
+
+    public Supervisor(
+            KafkaLayout layout, NodeConfig self, Transport transport, Supplier<Optional<? extends Supervised>> kafka) {
+        this.layout = layout;
+        this.self = self;
+        this.kafka = kafka;
+        regions = layout.brokers().stream().map(NodeConfig::region).distinct().toList();
+        syncs = new SyncProbe(Path.of(self.dir(), "probe"));
+        probes = new Probes(
+                layout.brokers().stream().filter(node -> !node.equals(self)).toList(), transport, Supervisor::nowMs);
+        vitals = new Vitals(self, nowMs());
+        verdicts = new Verdicts(self, layout.brokers(), layout.voters(), nowMs());
+    }
+
+    public void start(MeterRegistry metrics) {
+        SupervisorMeters.register(metrics, this, layout.brokers(), votes() ? otherRegions() : List.of());
+        syncs.start();
+        repeat(SAMPLE_MS, () -> sampled = vitals.sample(kafka.get(), nowMs()));
+        if (votes()) {
+            repeat(PROBE_MS, probes::send);
+            repeat(JUDGE_MS, this::judge);
+        }
+    }
+
+    /** Any thread may ask. */
+    public LogVitals vitals() {
+        LogVitals.Builder own = sampled.toBuilder().setSyncMicros(syncs.micros());
+        if (votes()) {
+            otherRegions().forEach(region -> own.addLinks(probes.linkTo(region)));
+        }
+        return own.build();
+    }
+
+    /** Empty unless this node leads the quorum. Any thread may ask. */
+    public Optional<Supervision> supervision() {
+        return supervision;
+    }
+
+    /** A node that is cut off doesn't hear that it has been fenced. */
+    public boolean hearsQuorum() {
+        return !sampled.getQuorumSilent();
+    }
+
+    long actions() {
+        return actions.sum();
+    }
+
+    private boolean votes() {
+        return layout.voters().contains(self);
+    }
+
+    private List<String> otherRegions() {
+        return regions.stream().filter(region -> !region.equals(self.region())).toList();
+    }
+
+    private void repeat(long periodMs, Runnable task) {
+        var unused = thread.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        task.run();
+                    } catch (RuntimeException failure) {
+                        LOG.warn("The log's supervisor failed, and goes on", failure);
+                    }
+                },
+                0,
+                periodMs,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private void judge() {
+        Map<NodeConfig, LogVitals> heard = probes.heard();
+        heard.put(self, vitals());
+        Verdict verdict = verdicts.judge(new Survey(regions, heard), nowMs());
+        Supervised running = kafka.get().orElse(null);
+        BenchingController voter = running == null ? null : running.voter().orElse(null);
+        if (running == null || voter == null) {
+            supervision = Optional.empty();
+            return;
+        }
+        MetadataImage image = running.image().orElse(MetadataImage.EMPTY);
+        Set<Integer> benched = bench.choose(
+                verdict.suspects().keySet().stream().map(KafkaLayout::brokerId).toList(),
+                verdict.suspects().isEmpty() ? List.of() : partitions(image),
+                nowMs());
+        voter.bench(benched);
+        Optional<Integer> epoch = running.leadsEpoch();
+        publish(epoch.map(leading -> describe(leading, verdict, benched)));
+        if (epoch.isEmpty() || epoch.get() <= resignedEpoch) {
+            rebalancedMs = nowMs();
+        } else if (verdict.resignation().isPresent()) {
+            LOG.warn(
+                    "{} resigns from leading the log's quorum: {}",
+                    self.name(),
+                    verdict.resignation().get());
+            resignedEpoch = epoch.get();
+            actions.increment();
+            running.resign(resignedEpoch);
+        } else if (election.isDone()) {
+            placeLeaders(new Leaders(voter.controller(), image), verdict.hub());
+        }
+    }
+
+    /** A failure needs no handling: the next round starts from what has come of it. */
+    private void placeLeaders(Leaders leaders, Optional<String> hub) {
+        if (hub.isPresent()) {
+            election = leaders.to(layout.brokers().stream()
+                    .filter(node -> node.region().equals(hub.get()))
+                    .map(KafkaLayout::brokerId)
+                    .collect(toSet()));
+        } else if (nowMs() - rebalancedMs >= REBALANCE_MS) {
+            rebalancedMs = nowMs();
+            election = leaders.toPreferred();
+        }
+    }
+
+    private List<Bench.Partition> partitions(MetadataImage image) {
+        Set<Integer> gone = layout.brokers().stream()
+                .filter(probes::isGone)
+                .map(KafkaLayout::brokerId)
+                .collect(toSet());
+        List<Bench.Partition> partitions = new ArrayList<>();
+        for (TopicImage topic : image.topics().topicsById().values()) {
+            int needed = Integer.parseInt(image.configs()
+                    .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
+                    .getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, String.valueOf(layout.majority())));
+            topic.partitions()
+                    .values()
+                    .forEach(state -> partitions.add(new Bench.Partition(
+                            state.replicas,
+                            IntStream.of(state.isr)
+                                    .filter(id -> !gone.contains(id))
+                                    .toArray(),
+                            needed)));
+        }
+        return partitions;
+    }
+
+    private static Supervision describe(int epoch, Verdict verdict, Set<Integer> benched) {
+        Supervision.Builder described = Supervision.newBuilder()
+                .setEpoch(epoch)
+                .setHub(verdict.hub().orElse(""))
+                .putAllBadLinks(verdict.badLinks());
+        verdict.suspects().forEach((node, cause) -> {
+            if (benched.contains(KafkaLayout.brokerId(node))) {
+                described.putBenched(node.name(), cause);
+            } else {
+                described.putSlow(node.name(), cause);
+            }
+        });
+        return described.build();
+    }
+
+    private void publish(Optional<Supervision> next) {
+        Supervision before = supervision.orElse(Supervision.getDefaultInstance());
+        supervision = next;
+        next.ifPresent(now -> actions.add(Sets.difference(
+                                now.getBenchedMap().keySet(),
+                                before.getBenchedMap().keySet())
+                        .size()
+                + (now.getHub().isEmpty() || now.getHub().equals(before.getHub()) ? 0 : 1)));
+        next.filter(now -> !now.toBuilder().setEpoch(before.getEpoch()).build().equals(before))
+                .ifPresent(now -> LOG.warn(
+                        "The log's supervisor: bad links {}, benched {}, slow but needed {}, hub {}",
+                        now.getBadLinksMap(),
+                        now.getBenchedMap(),
+                        now.getSlowMap(),
+                        now.getHub().isEmpty() ? "none" : now.getHub()));
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public void close() {
+        syncs.close();
+        MoreExecutors.shutdownAndAwaitTermination(thread, Duration.ofSeconds(2));
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tarn.broker.supervisor;
+
+import dev.tarn.proto.LogVitals;
+import dev.tarn.proto.RegionLink;
+import dev.tarn.protocol.config.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What a voter knows of the log's nodes at one moment.
+ *
+ * @param vitals of the nodes that it has just heard, itself included. Those of voters have their links
+ */
+record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
+    /** Kafka's heartbeats have 500 ms, for the trip and the quorum's own work. */
+    static final int SLOW_LINK_MS = 250;
+
+    private static final int SLOW_SYNC_MICROS = 20_000;
+    private static final int TIMES_THE_USUAL = 5;
+    private static final long IDLE_BYTES_PER_SECOND = 1 << 20;
+
+    /** The best first. */
+    enum Link {
+        GOOD,
+        SLOW,
+        SILENT
+    }
+
+    /** As good as either end finds it, so that one busy voter can't condemn its region. */
+    Link link(String a, String b) {
+        return Stream.concat(measured(a, b), measured(b, a))
+                .map(link ->
+                        link.getSilent() ? Link.SILENT : link.getRoundTripMs() > SLOW_LINK_MS ? Link.SLOW : Link.GOOD)
+                .min(Link::compareTo)
+                .orElse(Link.SILENT);
+    }
+
+    private Stream<RegionLink> measured(String from, String to) {
+        return vitals.entrySet().stream()
+                .filter(node -> node.getKey().region().equals(from))
+                .flatMap(node -> node.getValue().getLinksList().stream())
+                .filter(link -> link.getRegion().equals(to));
+    }
+
+    long links(String region, Link kind) {
+        return regions.stream()
+                .filter(other -> !other.equals(region) && link(region, other) == kind)
+                .count();
+    }
+
+    /** Those with a good link. */
+    List<String> connected() {
+        return regions.stream().filter(region -> links(region, Link.GOOD) > 0).toList();
+    }
+
+    /** A silent region is Kafka's to fence, and must be free to return at once. */
+    boolean isSlow(String region) {
+        return links(region, Link.GOOD) == 0
+                && links(region, Link.SLOW) > 0
+                && connected().size() > regions.size() / 2;
+    }
+
+    /** Whether it reaches all the connected regions, while some of those don't reach each other. */
+    boolean isHub(String region) {
+        List<String> connected = connected();
+        long all = connected.size() - 1L;
+        return all > 0
+                && links(region, Link.GOOD) == all
+                && connected.stream().anyMatch(other -> links(other, Link.GOOD) < all);
+    }
+
+    /** Beside the nodes that write about as much or more: a push slows the disks that it is on, and no others. */
+    boolean hasSlowDisk(NodeConfig node) {
+        LogVitals own = vitals.get(node);
+        if (own == null || own.getSyncMicros() <= SLOW_SYNC_MICROS) {
+            return false;
+        }
+        long[] peers = vitals.entrySet().stream()
+                .filter(other -> !other.getKey().equals(node))
+                .map(Map.Entry::getValue)
+                .filter(other -> other.getSyncMicros() > 0)
+                .filter(other -> other.getBytesPerSecond() >= own.getBytesPerSecond() / 2 - IDLE_BYTES_PER_SECOND)
+                .mapToLong(LogVitals::getSyncMicros)
+                .sorted()
+                .toArray();
+        return peers.length > 0 && own.getSyncMicros() > TIMES_THE_USUAL * peers[peers.length / 2];
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tarn.broker.supervisor;
+
+import com.google.common.primitives.Ints;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.LogVitals;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.File;
+import java.util.Optional;
+import org.apache.kafka.image.MetadataImage;
+
+/** Samples how a log node itself stands, all but the time of its syncs. For one thread. */
+final class Vitals {
+    /** The quorum's leader appends twice a second, and is replaced within 3 s. */
+    private static final long QUORUM_SILENT_MS = 6_000;
+
+    /** A new copy, or one that missed a moment, falls in sooner. */
+    private static final long BEHIND_MS = 5_000;
+
+    private final int id;
+    private final File dir;
+    private long sampledMs;
+    private long bytesHeld;
+    private long bytesPerSecond;
+    private long metadataOffset = -1;
+    private long metadataMs;
+    private long inSyncMs;
+
+    Vitals(NodeConfig node, long nowMs) {
+        id = KafkaLayout.brokerId(node);
+        dir = new File(node.dir());
+        sampledMs = nowMs;
+        metadataMs = nowMs;
+        inSyncMs = nowMs;
+    }
+
+    LogVitals sample(Optional<? extends Supervised> kafka, long nowMs) {
+        long written = kafka.map(Supervised::bytesHeld).orElse(0L);
+        long rate = Math.max(0, written - bytesHeld) * 1000 / Math.max(1, nowMs - sampledMs);
+        // It falls slowly, as a disk is still busy with what it has just been given.
+        bytesPerSecond = Math.max(rate, bytesPerSecond * 3 / 4);
+        bytesHeld = written;
+        sampledMs = nowMs;
+        MetadataImage image = kafka.flatMap(Supervised::image).orElse(MetadataImage.EMPTY);
+        if (image.offset() != metadataOffset) {
+            metadataOffset = image.offset();
+            metadataMs = nowMs;
+        }
+        int behind = (int) image.topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().values().stream())
+                .filter(state -> Ints.contains(state.replicas, id) && !Ints.contains(state.isr, id))
+                .count();
+        inSyncMs = behind == 0 ? nowMs : inSyncMs;
+        return LogVitals.newBuilder()
+                .setBytesPerSecond(bytesPerSecond)
+                .setQuorumSilent(nowMs - metadataMs > QUORUM_SILENT_MS)
+                .setCopiesBehind(nowMs - inSyncMs > BEHIND_MS ? behind : 0)
+                .setFreeBytes(dir.getUsableSpace())
+                .setTotalBytes(dir.getTotalSpace())
+                .build();
+    }
+}
