@@ -84,7 +84,7 @@ public final class Crowd {
             for (int i = 0; i < count; i++) {
                 Resources own = over(shared.get(i % LOOPS), sockets.sibling(), sockets.sibling());
                 EmbeddedOptions options = EmbeddedOptions.of(dataset, dir.resolve("reader-" + i));
-                readers.add(new EmbeddedCore(client, options, own, own.slowWork(), random));
+                readers.add(new EmbeddedCore(client, options, own, null, own.slowWork(), random));
             }
         } finally {
             allMade.complete(null);

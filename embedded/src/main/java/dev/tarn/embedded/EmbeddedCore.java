@@ -1,5 +1,7 @@
 package dev.tarn.embedded;
 
+import org.jspecify.annotations.Nullable;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
@@ -27,12 +29,13 @@ public final class EmbeddedCore {
      * Takes the directory, and starts.
      *
      * @param resources with the client's clock
+     * @param memory files that fit in it are loaded, and the others read directly. With null all are just mapped
      * @param mayBlock runs listeners, and reads that wait for the disk
      */
     public EmbeddedCore(
             TarnClient client,
             EmbeddedOptions options,
-            Resources resources,
+            Resources resources, MemoryKeeper.@Nullable Memory memory,
             Executor mayBlock,
             RandomGenerator random) {
         this.client = client;
@@ -43,7 +46,7 @@ public final class EmbeddedCore {
         try {
             disk.limitTo(options.maxDiskBytes());
             Holder.Embedded holder = new Holder.Embedded(client.region(), options::holds, random.nextInt(1 << 20));
-            follower = new Follower(dataset, holder, client.control(), resources, disk);
+            follower = new Follower(dataset, holder, client.control(), resources, disk, memory);
             ReadService replicas = new ReadService(follower.catalog, loop, mayBlock, resources.meters());
             reads = new LocalFirstReads(follower, replicas, client.servers(), loop);
             follower.start();

@@ -57,16 +57,17 @@ public final class EmbeddedReader implements AutoCloseable {
         this.parts = parts;
         ThreadLoop loop = new ThreadLoop("tarn-embedded", this::giveUp);
         parts.register(loop::close);
+        Optional<Long> memory = Optional.of(options.maxMemoryBytes()).filter(bytes -> bytes > 0);
         Resources resources = new Threads(client.cluster(), "tarn-embedded", THREADS_PER_POOL, network, parts)
                 .resources(
                         loop,
                         client.log(),
                         new SimpleMeterRegistry(),
-                        Threads.machine(Optional.empty(), Optional.empty()));
+                        Threads.machine(Optional.empty(), memory));
         ExecutorService mayBlock = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("tarn-embedded-wait-", 1).factory());
         parts.register(mayBlock::shutdown);
-        core = new EmbeddedCore(client, options, resources, mayBlock, new SecureRandom());
+        core = new EmbeddedCore(client, options, resources, Threads.memory(memory), mayBlock, new SecureRandom());
         parts.register(() -> core.close()
                 .copy()
                 .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)

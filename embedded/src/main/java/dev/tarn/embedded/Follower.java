@@ -1,5 +1,6 @@
 package dev.tarn.embedded;
 
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.client.Lifetime;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -55,6 +56,7 @@ final class Follower {
     private final String name;
     private final StateFollower control;
     private final Resources resources;
+    private final MemoryKeeper.@Nullable Memory memory;
     private final Host host;
     private final Activity activity;
     private final Lifetime lifetime = new Lifetime();
@@ -71,6 +73,7 @@ final class Follower {
     private @Nullable Replicas replicas;
 
     private CompletableFuture<Void> closing = CompletableFuture.completedFuture(null);
+    private Activity keeping;
     private Origin origin;
     private boolean discarding;
     private boolean reviewDue;
@@ -90,11 +93,13 @@ final class Follower {
         }
     }
 
-    Follower(String name, Holder.Embedded holder, StateFollower control, Resources resources, ServerDisk disk) {
+    Follower(String name, Holder.Embedded holder, StateFollower control, Resources resources, ServerDisk disk, MemoryKeeper.@Nullable Memory memory) {
+        this.memory = memory;
         this.name = name;
         this.control = control;
         this.resources = resources;
         activity = new Activity(resources.loop());
+        keeping = activity.child();
         origin = Origin.of(disk.savedState().getDatasetsOrDefault(name, Dataset.getDefaultInstance()));
         onState = _ -> resources.loop().execute(() -> activity.guard(this::follow));
         host = new Host(
@@ -159,6 +164,10 @@ final class Follower {
         }
         if (replicas == null && dataset != null) {
             replicas = new Replicas(host);
+            keeping = activity.child();
+            if (memory != null) {
+                new MemoryKeeper(resources, replicas, keeping, memory).start();
+            }
         }
         if (replicas != null) {
             replicas.follow(freshness);
@@ -188,7 +197,7 @@ final class Follower {
 
     private CompletableFuture<Void> closeReplicas() {
         if (replicas != null) {
-            closing = replicas.close();
+            closing = CompletableFuture.allOf(keeping.stop(), replicas.close());
             replicas = null;
             catalog.publish(List.of(), List.of());
         }

@@ -36,6 +36,16 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
         return asOfMs;
     }
 
+    /** When a server last held back any partition's feed. */
+    long rationedMs() {
+        long latestMs = Freshness.NEVER;
+        for (int partition : partitions) {
+            Replica replica = view.replica(partition);
+            latestMs = Math.max(latestMs, replica == null ? Freshness.NEVER : replica.rationedMs());
+        }
+        return latestMs;
+    }
+
     long freshAsOfMs() {
         return Math.min(streamFreshAsOfMs(), view.controlFreshAsOfMs(version));
     }

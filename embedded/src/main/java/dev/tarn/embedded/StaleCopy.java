@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Decides whether a reader that has fallen behind should leave its reads to the servers. They get them only while they
  * give fresher answers. In an outage of the log, or when they are out of reach or overloaded, they get one read a second.
  *
- * <p>A new version that is still loading is no reason: a whole fleet loads it at once, and would bring the servers all
- * its reads. The old version goes on taking writes meanwhile. Any thread may call.
+ * <p>What befalls a whole fleet at once is no reason, as that would bring the servers all its reads: a new version that is
+ * still loading, or a feed that the servers ration because they are strained. Any thread may call.
  */
 final class StaleCopy {
     /** Half of what Fresh allows. */
@@ -41,7 +41,9 @@ final class StaleCopy {
         if (nowMs <= freshUntilMs) {
             return Advice.READ_HERE;
         }
-        long asOfMs = follower.health().stuck() ? serving.freshAsOfMs() : serving.streamFreshAsOfMs();
+        long asOfMs = follower.health().stuck()
+                ? serving.freshAsOfMs()
+                : Math.max(serving.streamFreshAsOfMs(), serving.rationedMs());
         if (nowMs <= asOfMs + STALE_MS) {
             freshUntilMs = asOfMs + STALE_MS;
             serversFresher = true;

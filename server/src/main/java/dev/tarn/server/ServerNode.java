@@ -55,7 +55,7 @@ public final class ServerNode implements RunningNode {
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
         core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
         parts.register(this::closeCore);
-        core.keepWithin(new MachineMemory(Threads.memoryBytes(bytesFrom(MEMORY_VARIABLE))));
+        core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
         if (Boolean.getBoolean("tarn.rehearse")) {
             Thread.ofPlatform()

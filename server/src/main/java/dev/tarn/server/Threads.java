@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.server.feed.MemoryKeeper;
 import com.google.common.io.Closer;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.Log;
@@ -55,7 +56,12 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 Math.max(memoryBytes / 16, (memoryBytes - heapBytes) / 2));
     }
 
-    static long memoryBytes(Optional<Long> limit) {
+    /** What files may take of the same memory. */
+    public static MemoryKeeper.Memory memory(Optional<Long> limit) {
+        return new MachineMemory(memoryBytes(limit));
+    }
+
+    private static long memoryBytes(Optional<Long> limit) {
         return limit.orElse(
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     }

@@ -75,7 +75,7 @@ final class SimApplication extends SimNode {
         EmbeddedOptions options = EmbeddedOptions.of(Rows.DATASET, disk.dir()).withPartitions(partitions);
         life = new Life(
                 client,
-                new EmbeddedCore(client.tarn(), options, resources, started.workers(), world.random),
+                new EmbeddedCore(client.tarn(), options, resources, null, started.workers(), world.random),
                 new Mirror());
         life.reader().listen(life.mirror());
     }

@@ -1,8 +1,8 @@
 package dev.tarn.server.feed;
 
 import dev.tarn.proto.Reply;
+import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.work.Budget;
-import dev.tarn.server.work.Resources;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,34 +18,63 @@ public final class EmbeddedBudgets {
     /** Most chunks of a live feed are far smaller than those of a copy. */
     private static final int FEED_STEP_BYTES = 16 << 10;
 
+    /** Polls are held so that their replies come at about this rate, and a crowd gets fewer and larger chunks. */
+    private static final int REPLIES_PER_MS = 2;
+
+    /** A reply that has waited longer for the budget tells its reader so. */
+    private static final long RATIONED_MS = 100;
+
+    private final Loop loop;
     private final Budget feeds;
     private final Budget copies;
+    private int polls;
 
-    public EmbeddedBudgets(Resources resources) {
-        feeds = new Budget(resources.loop(), resources.unlimitedBudgets(), FEED_STEP_BYTES);
-        copies = new Budget(
-                resources.loop(),
-                resources.unlimitedBudgets(),
-                resources.sizes().bulkChunk());
+    public EmbeddedBudgets(Loop loop, boolean unlimited, int copyStepBytes) {
+        this.loop = loop;
+        feeds = new Budget(loop, unlimited, FEED_STEP_BYTES);
+        copies = new Budget(loop, unlimited, copyStepBytes);
     }
 
-    CompletableFuture<Reply> feed(long datasetId, Supplier<CompletableFuture<Reply>> step) {
-        return run(feeds, Budget.Use.REBUILD, datasetId, step);
+    /** Answers a poll of the live feed, no sooner than it has news. */
+    public CompletableFuture<Reply> feed(
+            long datasetId, CompletableFuture<?> news, Supplier<CompletableFuture<Reply>> step) {
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        loop.schedule(Math.min(++polls / REPLIES_PER_MS, Timing.POLL_WAIT_MS), () -> held.complete(null));
+        return CompletableFuture.allOf(news, held)
+                .thenCompose(_ -> run(feeds, Budget.Use.REBUILD, datasetId, step))
+                .whenCompleteAsync((_, _) -> polls--, loop);
     }
 
-    CompletableFuture<Reply> copy(Budget.Use use, long datasetId, Supplier<CompletableFuture<Reply>> step) {
+    public CompletableFuture<Reply> copy(Budget.Use use, long datasetId, Supplier<CompletableFuture<Reply>> step) {
         return run(copies, use, datasetId, step);
     }
 
-    private static CompletableFuture<Reply> run(
+    private CompletableFuture<Reply> run(
             Budget budget, Budget.Use use, long datasetId, Supplier<CompletableFuture<Reply>> step) {
+        long queuedMs = loop.nowMs();
         return budget.run(
-                use, datasetId, Timing.BULK_PATIENCE_MS, step, reply -> REPLY_BYTES + reply.getSerializedSize());
+                use,
+                datasetId,
+                Timing.BULK_PATIENCE_MS,
+                () -> loop.nowMs() - queuedMs > RATIONED_MS ? step.get().thenApply(EmbeddedBudgets::rationed) : step.get(),
+                reply -> REPLY_BYTES + reply.getSerializedSize());
     }
 
-    /** @param clusterCopying whether a push or a rebuild is passing through this server. Readers' copies give way */
+    private static Reply rationed(Reply reply) {
+        return reply.hasStreamFeed()
+                ? reply.toBuilder()
+                        .setStreamFeed(reply.getStreamFeed().toBuilder().setRationed(true))
+                        .build()
+                : reply;
+    }
+
+    /**
+     * Readers' copies are the first to give way, and their feeds the last.
+     *
+     * @param clusterCopying whether a push or a rebuild is passing through this server
+     */
     public void adjust(Budget.Load load, boolean clusterCopying) {
-        feeds.adjust(load);
+        feeds.adjust(load == Budget.Load.SUFFERING && copies.aboveFloor() ? Budget.Load.BUSY : load);
         copies.adjust(clusterCopying ? Budget.Load.SUFFERING : load);
     }
 

@@ -78,20 +78,13 @@ public final class FeedServer {
         long freshAsOfMs = view.freshAsOfMs();
         int liveChunk = resources.sizes().liveChunk();
         int maxBytes = fetch.getMaxBytes() > 0 ? Math.min(fetch.getMaxBytes(), liveChunk) : liveChunk;
-        return replica.waiters()
+        CompletableFuture<Boolean> news = replica.waiters()
                 .until(
                         () -> replica.position() > from || view.freshAsOfMs() > freshAsOfMs,
-                        Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS))
-                .thenCompose(news -> fetch.getEmbedded()
-                        ? embedded.feed(
-                                fetch.getDatasetId(),
-                                () -> read(
-                                        replica,
-                                        from,
-                                        arrivedMs,
-                                        resources.bulk().work(),
-                                        maxBytes))
-                        : read(replica, from, arrivedMs, resources.live().work(), maxBytes));
+                        Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS));
+        Executor work = (fetch.getEmbedded() ? resources.bulk() : resources.live()).work();
+        Supplier<CompletableFuture<Reply>> step = () -> read(replica, from, arrivedMs, work, maxBytes);
+        return fetch.getEmbedded() ? embedded.feed(fetch.getDatasetId(), news, step) : news.thenCompose(_ -> step.get());
     }
 
     private CompletableFuture<Reply> copy(

@@ -122,6 +122,9 @@ final class PeerReader {
 
     private void stepped(Step step, boolean bulk) {
         latest = step.answer();
+        if (latest.feed().getRationed()) {
+            replica.view().markRationed(host.nowMs());
+        }
         host.count(
                 bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER,
                 latest.feed().getChunk().size());
@@ -144,6 +147,7 @@ final class PeerReader {
 
     private void failed(TarnException failure) {
         if (failure.code() == ErrorCode.OVERLOADED) {
+            replica.view().markRationed(host.nowMs());
             activity.after(RETRY_MS, this::next);
         } else if (failure.code() == ErrorCode.CONFLICT && leader) {
             // A fresh peer has what the log has now, so it is this replica's records that the log has lost.

@@ -17,6 +17,7 @@ public final class Replica {
     private volatile HeldVersion[] versions = {};
     private volatile boolean caughtUp;
     private volatile boolean stopped;
+    private volatile long rationedMs = Freshness.NEVER;
     private volatile Shown shown = Shown.NOTHING;
 
     /** Damage in a base or, if that is null, in the stream store. */
@@ -106,6 +107,15 @@ public final class Replica {
 
     public boolean stopped() {
         return stopped;
+    }
+
+    /** When its source last held it back for want of budget. */
+    public long rationedMs() {
+        return rationedMs;
+    }
+
+    public void markRationed(long nowMs) {
+        rationedMs = nowMs;
     }
 
     public void markCaughtUp() {
