@@ -1,5 +1,6 @@
 package dev.tarn.bench;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -13,12 +14,12 @@ final class AnswerChecker {
     }
 
     boolean isRight(long[] numbers, Target.Answer answer) {
-        if (answer.values().size() != numbers.length) {
+        if (answer.size() != numbers.length) {
             return false;
         }
         long push = 0;
         for (int i = 0; i < numbers.length; i++) {
-            byte[] value = answer.values().get(i);
+            ByteBuffer value = answer.value(i);
             if ((value == null) != (numbers[i] >= corpus.keys())) {
                 return false;
             }

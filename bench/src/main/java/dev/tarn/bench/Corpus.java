@@ -2,7 +2,6 @@ package dev.tarn.bench;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -61,18 +60,18 @@ public final class Corpus {
     }
 
     /** The value's tag, or 0 if it is no value of that key. */
-    long tagOf(long number, byte[] value) {
-        ByteBuffer header = ByteBuffer.wrap(value);
+    long tagOf(long number, ByteBuffer value) {
         int body = head.length + HEADER_BYTES;
-        if (value.length < body
-                || !Arrays.equals(value, 0, head.length, head, 0, head.length)
-                || header.getLong(head.length) != number) {
+        if (value.limit() < body
+                || (head.length > 0 && !value.slice(0, head.length).equals(ByteBuffer.wrap(head)))
+                || value.getLong(head.length) != number) {
             return 0;
         }
-        long tag = header.getLong(head.length + Long.BYTES);
+        long tag = value.getLong(head.length + Long.BYTES);
         long hash = hash(number, tag);
-        int start = bodyStart(hash);
-        return Arrays.equals(value, body, value.length, noise, start, start + size(hash) - HEADER_BYTES) ? tag : 0;
+        return value.position(body).equals(ByteBuffer.wrap(noise, bodyStart(hash), size(hash) - HEADER_BYTES))
+                ? tag
+                : 0;
     }
 
     private long hash(long number, long tag) {

@@ -90,8 +90,8 @@ final class EmbeddedTarget implements Target, AutoCloseable {
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
             long startNanos = System.nanoTime();
-            CompletableFuture<Answer> answer = dataset.getAllAsync(keys, options)
-                    .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
+            CompletableFuture<Answer> answer =
+                    dataset.getViewsAsync(keys, options).thenApply(Answer::of);
             readNanos.add(System.nanoTime() - startNanos);
             return answer;
         }

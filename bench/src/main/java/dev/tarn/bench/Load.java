@@ -223,6 +223,9 @@ public final class Load {
                 window.keys.add(numbers.length);
                 window.maxLagMs.accumulate(answer.lagMs());
             }
+            if (failure == null) {
+                answer.close();
+            }
             readsInFlight.decrementAndGet();
         });
     }

@@ -1,5 +1,7 @@
 package dev.tarn.bench;
 
+import dev.tarn.client.ValueViews;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,5 +40,37 @@ public interface Target {
         default void startSession() {}
     }
 
-    record Answer(List<byte @Nullable []> values, long version, long lagMs) {}
+    /** @param views in place of the values, where those stay in the reply's buffer */
+    record Answer(
+            List<byte @Nullable []> values,
+            long version,
+            long lagMs,
+            @Nullable ValueViews views) {
+        public Answer(List<byte @Nullable []> values, long version, long lagMs) {
+            this(values, version, lagMs, null);
+        }
+
+        public static Answer of(ValueViews views) {
+            return new Answer(List.of(), views.version(), views.lagMs(), views);
+        }
+
+        int size() {
+            return views == null ? values.size() : views.size();
+        }
+
+        @Nullable
+        ByteBuffer value(int index) {
+            if (views != null) {
+                return views.get(index);
+            }
+            byte[] value = values.get(index);
+            return value == null ? null : ByteBuffer.wrap(value);
+        }
+
+        void close() {
+            if (views != null) {
+                views.close();
+            }
+        }
+    }
 }

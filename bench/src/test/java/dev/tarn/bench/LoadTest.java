@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.protocol.KeyPlacement;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,8 +78,10 @@ class LoadTest {
                         .map(new KeyPlacement(1000, 1)::partition)
                         .distinct())
                 .hasSize(1);
-        assertThat(rows.tagOf(batch[0], rows.value(batch[0], 7))).isEqualTo(7);
-        assertThat(rows.tagOf(batch[1], rows.value(batch[0], 7))).isZero();
+        assertThat(rows.tagOf(batch[0], ByteBuffer.wrap(rows.value(batch[0], 7))))
+                .isEqualTo(7);
+        assertThat(rows.tagOf(batch[1], ByteBuffer.wrap(rows.value(batch[0], 7))))
+                .isZero();
     }
 
     @Test

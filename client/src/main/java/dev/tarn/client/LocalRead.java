@@ -59,7 +59,7 @@ public final class LocalRead {
      *
      * @param codings of the version's base, by partition
      */
-    public @Nullable ReadResult<byte[]> result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
+    public @Nullable ValueViews result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
         Answers answers = new Answers(version, batch.keys.length);
         for (int key = 0; key < batch.keys.length; key++) {
             Outcome outcome = reply.outcomes()[key];
@@ -78,6 +78,6 @@ public final class LocalRead {
         if (session != null) {
             session.observe(dataset, version, batch.partitions, answers.positions);
         }
-        return values.toArrays();
+        return values;
     }
 }

@@ -113,7 +113,7 @@ public final class ValueViews implements AutoCloseable {
     }
 
     /** Gives each value an array of its own, and closes this. Those that are compressed are decoded when first taken. */
-    ReadResult<byte[]> toArrays() {
+    public ReadResult<byte[]> toArrays() {
         byte[][] copies = new byte[size()][];
         for (int index = 0; index < copies.length; index++) {
             int key = keyAt(index);

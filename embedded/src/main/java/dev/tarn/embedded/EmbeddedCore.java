@@ -1,19 +1,19 @@
 package dev.tarn.embedded;
 
-import org.jspecify.annotations.Nullable;
-import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.feed.Holder;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.feed.ServerDisk;
 import dev.tarn.server.read.ReadService;
 import dev.tarn.server.work.Resources;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link EmbeddedReader} without threads or sockets of its own, so that a simulation can run it. Nothing blocks. */
 public final class EmbeddedCore {
@@ -35,7 +35,8 @@ public final class EmbeddedCore {
     public EmbeddedCore(
             TarnClient client,
             EmbeddedOptions options,
-            Resources resources, MemoryKeeper.@Nullable Memory memory,
+            Resources resources,
+            MemoryKeeper.@Nullable Memory memory,
             Executor mayBlock,
             RandomGenerator random) {
         this.client = client;

@@ -20,7 +20,8 @@ public record EmbeddedOptions(
         String dataset,
         Path dir,
         @Nullable Set<Integer> partitions,
-        long maxDiskBytes, long maxMemoryBytes,
+        long maxDiskBytes,
+        long maxMemoryBytes,
         @Nullable MeterRegistry meters) {
 
     public EmbeddedOptions {

@@ -59,11 +59,7 @@ public final class EmbeddedReader implements AutoCloseable {
         parts.register(loop::close);
         Optional<Long> memory = Optional.of(options.maxMemoryBytes()).filter(bytes -> bytes > 0);
         Resources resources = new Threads(client.cluster(), "tarn-embedded", THREADS_PER_POOL, network, parts)
-                .resources(
-                        loop,
-                        client.log(),
-                        new SimpleMeterRegistry(),
-                        Threads.machine(Optional.empty(), memory));
+                .resources(loop, client.log(), new SimpleMeterRegistry(), Threads.machine(Optional.empty(), memory));
         ExecutorService mayBlock = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("tarn-embedded-wait-", 1).factory());
         parts.register(mayBlock::shutdown);

@@ -1,6 +1,5 @@
 package dev.tarn.embedded;
 
-import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.client.Lifetime;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
@@ -15,6 +14,7 @@ import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.Host;
 import dev.tarn.server.feed.LogEnds;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.feed.Replicas;
 import dev.tarn.server.feed.Room;
 import dev.tarn.server.feed.ServerDisk;
@@ -93,7 +93,13 @@ final class Follower {
         }
     }
 
-    Follower(String name, Holder.Embedded holder, StateFollower control, Resources resources, ServerDisk disk, MemoryKeeper.@Nullable Memory memory) {
+    Follower(
+            String name,
+            Holder.Embedded holder,
+            StateFollower control,
+            Resources resources,
+            ServerDisk disk,
+            MemoryKeeper.@Nullable Memory memory) {
         this.memory = memory;
         this.name = name;
         this.control = control;

@@ -6,6 +6,7 @@ import dev.tarn.client.LocalRead;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.ReadSource;
+import dev.tarn.client.ValueViews;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -53,7 +54,17 @@ final class LocalFirstReads implements ReadSource {
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
             String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
-        return new Read(dataset, keys, view, options).start();
+        return read(dataset, keys, view, options, ValueViews::toArrays);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> read(
+            String dataset,
+            Function<Dataset, List<byte[]>> keys,
+            @Nullable View view,
+            ReadOptions options,
+            Function<ValueViews, R> shape) {
+        return new Read(dataset, keys, view, options).start().thenApply(shape);
     }
 
     private final class Read {
@@ -70,7 +81,7 @@ final class LocalFirstReads implements ReadSource {
             this.options = options;
         }
 
-        CompletableFuture<ReadResult<byte[]>> start() {
+        CompletableFuture<ValueViews> start() {
             Serving serving = follower.serving();
             if (serving == null || options.heldPush() != 0) {
                 return fromServers(remainingMs());
@@ -79,7 +90,7 @@ final class LocalFirstReads implements ReadSource {
                 case READ_HERE -> hereOrFromServers(serving);
                 case PROBE_SERVERS -> {
                     // Nobody waits for it, and no session sees it.
-                    stale.learnFrom(servers.read(dataset, keys, view, within(ReadOptions.DEFAULT, FRESHER_WAIT_MS)));
+                    stale.learnFrom(ask(ReadOptions.DEFAULT, FRESHER_WAIT_MS)).thenAccept(ValueViews::close);
                     yield hereOrFromServers(serving);
                 }
                 case ASK_SERVERS ->
@@ -88,7 +99,7 @@ final class LocalFirstReads implements ReadSource {
             };
         }
 
-        private CompletableFuture<ReadResult<byte[]>> hereOrFromServers(Serving serving) {
+        private CompletableFuture<ValueViews> hereOrFromServers(Serving serving) {
             return completedFuture(serving)
                     .thenCompose(this::here)
                     .exceptionally(_ -> Optional.empty())
@@ -96,7 +107,7 @@ final class LocalFirstReads implements ReadSource {
                             answer -> answer.isPresent() ? completedFuture(answer.get()) : fromServers(remainingMs()));
         }
 
-        private CompletableFuture<Optional<ReadResult<byte[]>>> here(Serving serving) {
+        private CompletableFuture<Optional<ValueViews>> here(Serving serving) {
             Dataset held = serving.view().dataset();
             LocalRead read = new LocalRead(held, keys.apply(held), view, options.session());
             if (read.versionFloor() > serving.version()) {
@@ -113,10 +124,10 @@ final class LocalFirstReads implements ReadSource {
                     .thenApply(reply -> finish(serving, read, reply));
         }
 
-        private Optional<ReadResult<byte[]>> finish(Serving serving, LocalRead read, GetReply reply) {
+        private Optional<ValueViews> finish(Serving serving, LocalRead read, GetReply reply) {
             // One more for the clock's rounding.
             long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, reply.lagMs() + loop.nowMs() - startMs + 1);
-            ReadResult<byte[]> result = read.result(
+            ValueViews result = read.result(
                     reply,
                     serving.version(),
                     lagMs,
@@ -127,17 +138,18 @@ final class LocalFirstReads implements ReadSource {
             return Optional.ofNullable(result);
         }
 
-        private CompletableFuture<ReadResult<byte[]>> fromServers(long timeoutMs) {
+        private CompletableFuture<ValueViews> fromServers(long timeoutMs) {
             forwarded.increment();
-            return servers.read(dataset, keys, view, within(options, timeoutMs));
+            return ask(options, timeoutMs);
+        }
+
+        private CompletableFuture<ValueViews> ask(ReadOptions asked, long timeoutMs) {
+            ReadOptions timed = asked.withTimeout(Duration.ofMillis(Math.max(1, timeoutMs)));
+            return servers.read(dataset, keys, view, timed, Function.identity());
         }
 
         private long remainingMs() {
             return startMs + options.timeout().toMillis() - loop.nowMs();
         }
-    }
-
-    private static ReadOptions within(ReadOptions options, long timeoutMs) {
-        return options.withTimeout(Duration.ofMillis(Math.max(1, timeoutMs)));
     }
 }

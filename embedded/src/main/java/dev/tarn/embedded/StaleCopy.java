@@ -1,6 +1,6 @@
 package dev.tarn.embedded;
 
-import dev.tarn.client.ReadResult;
+import dev.tarn.client.ValueViews;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -58,7 +58,7 @@ final class StaleCopy {
                 : Advice.READ_HERE;
     }
 
-    CompletableFuture<ReadResult<byte[]>> learnFrom(CompletableFuture<ReadResult<byte[]>> atServers) {
+    CompletableFuture<ValueViews> learnFrom(CompletableFuture<ValueViews> atServers) {
         return atServers.whenComplete(
                 (result, failure) -> serversFresher = failure == null && result.lagMs() <= STALE_MS);
     }

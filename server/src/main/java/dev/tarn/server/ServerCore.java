@@ -106,7 +106,10 @@ public final class ServerCore implements CallHandler {
                 resources.loop(),
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
-        embedded = new EmbeddedBudgets(resources.loop(), resources.unlimitedBudgets(), resources.sizes().bulkChunk());
+        embedded = new EmbeddedBudgets(
+                resources.loop(),
+                resources.unlimitedBudgets(),
+                resources.sizes().bulkChunk());
         replicas = new Replicas(new Host(
                 new Holder.Server(node.name(), node.region()),
                 resources,

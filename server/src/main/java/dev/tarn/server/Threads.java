@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import dev.tarn.server.feed.MemoryKeeper;
 import com.google.common.io.Closer;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tarn.log.Log;
@@ -10,6 +9,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;

@@ -28,7 +28,7 @@ public final class ArrayPool {
     }
 
     /** At least this long, with any content. */
-    byte[] take(int length) {
+    public byte[] take(int length) {
         if (!keeps(length)) {
             return new byte[length];
         }
@@ -43,7 +43,7 @@ public final class ArrayPool {
         return new byte[size];
     }
 
-    void giveBack(byte[] array) {
+    public void giveBack(byte[] array) {
         if (keeps(array.length) && Integer.bitCount(array.length) == 1) {
             synchronized (this) {
                 if (bytes + array.length <= maxBytes) {

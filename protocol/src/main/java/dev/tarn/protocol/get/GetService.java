@@ -13,7 +13,7 @@ public interface GetService {
 
     /** Takes one reply or one failure, from any thread. */
     interface Exchange {
-        /** A direct buffer with room for this many bytes after its writer index. Reply with it, or release it. */
+        /** A buffer with room for this many bytes after its writer index. Reply with it, or release it. */
         ByteBuf allocate(int bytes);
 
         void reply(ByteBuf allocated);

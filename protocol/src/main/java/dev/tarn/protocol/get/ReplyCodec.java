@@ -68,6 +68,11 @@ public final class ReplyCodec {
         int length = in.readableBytes();
         byte[] body = pool.take(length);
         in.readBytes(body, 0, length);
+        return read(body, length, request, pool);
+    }
+
+    /** The same for a reply that starts an array, which becomes its body. */
+    public static GetReply read(byte[] body, int length, GetRequest request, ArrayPool pool) {
         try {
             return new ReplyReader(body, length, request).read(pool);
         } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException e) {

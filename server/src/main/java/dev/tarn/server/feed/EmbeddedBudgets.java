@@ -56,7 +56,9 @@ public final class EmbeddedBudgets {
                 use,
                 datasetId,
                 Timing.BULK_PATIENCE_MS,
-                () -> loop.nowMs() - queuedMs > RATIONED_MS ? step.get().thenApply(EmbeddedBudgets::rationed) : step.get(),
+                () -> loop.nowMs() - queuedMs > RATIONED_MS
+                        ? step.get().thenApply(EmbeddedBudgets::rationed)
+                        : step.get(),
                 reply -> REPLY_BYTES + reply.getSerializedSize());
     }
 

@@ -84,7 +84,9 @@ public final class FeedServer {
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS));
         Executor work = (fetch.getEmbedded() ? resources.bulk() : resources.live()).work();
         Supplier<CompletableFuture<Reply>> step = () -> read(replica, from, arrivedMs, work, maxBytes);
-        return fetch.getEmbedded() ? embedded.feed(fetch.getDatasetId(), news, step) : news.thenCompose(_ -> step.get());
+        return fetch.getEmbedded()
+                ? embedded.feed(fetch.getDatasetId(), news, step)
+                : news.thenCompose(_ -> step.get());
     }
 
     private CompletableFuture<Reply> copy(
