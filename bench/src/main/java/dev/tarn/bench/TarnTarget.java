@@ -198,8 +198,10 @@ public final class TarnTarget implements Target, AutoCloseable {
 
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
-            return source.getAllAsync(_ -> keys, view, options)
-                    .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
+            return view == null
+                    ? source.getViewsAsync(keys, options).thenApply(Answer::of)
+                    : source.getAllAsync(_ -> keys, view, options)
+                            .thenApply(result -> new Answer(result.values(), result.version(), result.lagMs()));
         }
 
         @Override

@@ -19,7 +19,7 @@ final class TarnContender implements Contender {
     private final TarnTarget tarn;
     private final Target target;
     private final Corpus corpus;
-    private long pushes = 1;
+    private long pushes;
 
     TarnContender(Shape shape, Workload workload, Cores cores, int clients, Path dir, Path inMemory)
             throws IOException {
@@ -32,7 +32,10 @@ final class TarnContender implements Contender {
             target = new ScoreTarget(tarn, workload);
         } else {
             tarn.create(workload.partitions());
-            tarn.push(corpus, pushes);
+            // From the third push on, as on any night but the first two, one takes over a retired version's files.
+            while (pushes < (shape.has(Shape.Trait.RELOADS) ? 3 : 1)) {
+                tarn.push(corpus, ++pushes);
+            }
             target = tarn;
         }
         cluster.makeWayForLoad();
