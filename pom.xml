@@ -24,6 +24,7 @@
     <module>log</module>
     <module>memory-log</module>
     <module>client</module>
+    <module>reader</module>
     <module>push</module>
     <module>spark</module>
     <module>input</module>

@@ -18,7 +18,7 @@ tar -czf "dist/$name.tar.gz" -C dist "$name"
 rm -r "dist/${name:?}"
 
 # Modules that only their tests need are built too, and then left out.
-mvn --quiet --batch-mode --projects client,embedded,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
+mvn --quiet --batch-mode --projects client,reader,embedded,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
   "-DaltDeploymentRepository=release::file:$PWD/dist/maven" source:jar-no-fork deploy
 rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}
 echo "Made dist/$name.tar.gz and dist/maven"

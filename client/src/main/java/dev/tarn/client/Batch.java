@@ -28,15 +28,20 @@ final class Batch {
     /** For each of the caller's keys, its index among the distinct ones. Null if none repeats. */
     final int @Nullable [] order;
 
+    /** For a session with a {@link Session#controlFloor}: answers must lack nothing that was saved before this time. */
+    long freshFromMs = Long.MIN_VALUE;
+
     /** Throws if a key is past a limit, or the session is another dataset's. */
     Batch(Dataset dataset, List<byte[]> named, @Nullable Session session) {
         Limits.check("The number of keys in a request", named.size(), Limits.KEYS_PER_REQUEST);
         this.dataset = dataset;
-        byte[][] all = named.toArray(new byte[0][]);
+        byte[][] all = new byte[named.size()][];
         long[] allHashes = new long[all.length];
-        for (int key = 0; key < all.length; key++) {
-            Limits.checkKey(all[key]);
-            allHashes[key] = KeyHash.of(all[key]);
+        int count = 0;
+        for (byte[] key : named) {
+            Limits.checkKey(key);
+            all[count] = key;
+            allHashes[count++] = KeyHash.of(key);
         }
         if (all.length > 1 && mayRepeat(allHashes)) {
             int[] indexes = new int[all.length];

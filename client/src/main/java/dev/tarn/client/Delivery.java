@@ -41,6 +41,10 @@ final class Delivery {
 
     void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
         try {
+            Session session = request.options().session();
+            if (session != null && route.horizons != null) {
+                session.offer(route.horizons.observe(batch.partitions, answers, loop.nowMs()));
+            }
             // A server decodes what it makes a view of.
             int compressed = request.view() == null ? answers.firstCompressed() : -1;
             if (compressed < 0) {
@@ -100,6 +104,6 @@ final class Delivery {
             // Throws if another dataset has taken the session meanwhile.
             session.observe(dataset, answers.version, batch.partitions, answers.positions);
         }
-        request.complete(values);
+        request.complete(values, batch.keys.length);
     }
 }

@@ -125,6 +125,15 @@ final class Read implements Runnable, ReadLimit.Applicant {
         int first = calls.size();
         for (Part part : parts) {
             calls.add(new Call(this, part));
+            if (part.replica.remote()) {
+                request.meters().remoteCalls.increment();
+            }
+        }
+        if (!parts.isEmpty()) {
+            request.meters().calls.add(parts.size());
+            if (first > 0) {
+                request.meters().repeatedCalls.add(parts.size());
+            }
         }
         for (int call = first, end = calls.size(); call < end; call++) {
             calls.get(call).send(nowMs);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A batch-get, as its caller asked for it.
  *
  * @param shape gives the values the form that the caller wants
+ * @param startNanos for the metrics alone. Decisions take their time from a loop
  */
 record ReadRequest<R>(
         String dataset,
@@ -20,14 +21,25 @@ record ReadRequest<R>(
         ReadOptions options,
         long deadlineMs,
         Function<ValueViews, R> shape,
-        CompletableFuture<R> result) {
+        CompletableFuture<R> result,
+        ReadMeters meters,
+        long startNanos) {
 
-    void complete(ValueViews values) {
-        result.complete(shape.apply(values));
+    /** Each end is counted first, so that a caller who has its result finds it in the metrics. */
+    void complete(ValueViews values, int distinctKeys) {
+        R shaped = shape.apply(values);
+        if (!result.isDone()) {
+            meters.answered(distinctKeys, values.lagMs(), System.nanoTime() - startNanos);
+            result.complete(shaped);
+        }
     }
 
     void fail(Throwable failure) {
-        result.completeExceptionally(TarnException.from(failure));
+        TarnException cause = TarnException.from(failure);
+        if (!result.isDone()) {
+            meters.failures(cause.code()).increment();
+            result.completeExceptionally(cause);
+        }
     }
 
     /** Goes on after a step that may fail the request. */

@@ -7,7 +7,10 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class Reader implements ReadSource {
     private final ReadLane[] lanes;
     private final @Nullable ReadCache ownCache;
     private final AtomicInteger salts;
+    private final Map<String, ReadMeters> meters = new ConcurrentHashMap<>();
 
     Reader(
             Loop loop,
@@ -81,7 +85,15 @@ final class Reader implements ReadSource {
             boolean blocking) {
         long nowMs = loop.nowMs();
         ReadRequest<R> request = new ReadRequest<>(
-                name, keys, view, options, nowMs + options.timeout().toMillis(), shape, new CompletableFuture<>());
+                name,
+                keys,
+                view,
+                options,
+                nowMs + options.timeout().toMillis(),
+                shape,
+                new CompletableFuture<>(),
+                metersOf(name),
+                System.nanoTime());
         if (options.cache() != null && options.cache().owner != this) {
             request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
         } else if (blocking && isOnALane()) {
@@ -92,6 +104,21 @@ final class Reader implements ReadSource {
             start(request, nowMs, false, blocking);
         }
         return request.result();
+    }
+
+    /** Names that are no dataset's share one entry, so that callers can't make the map grow. */
+    private ReadMeters metersOf(String name) {
+        ReadMeters known = meters.get(name);
+        return known != null
+                ? known
+                : meters.computeIfAbsent(
+                        control.state().containsDatasets(name) ? name : "", unused -> new ReadMeters());
+    }
+
+    Map<String, ReadMetrics> metrics() {
+        Map<String, ReadMetrics> byDataset = new TreeMap<>();
+        meters.forEach((name, counts) -> byDataset.put(name, counts.snapshot()));
+        return byDataset;
     }
 
     private boolean isOnALane() {
@@ -145,9 +172,17 @@ final class Reader implements ReadSource {
                 route.dataset,
                 request.keys().apply(route.dataset),
                 request.options().session());
+        batch.freshFromMs = freshFromMs(request.options().session(), nowMs);
         ReadCache cache = cacheFor(request);
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view());
         return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
+    }
+
+    /** If this client hasn't seen the session's control record, it knows only that the session came before this read. */
+    private long freshFromMs(@Nullable Session session, long nowMs) {
+        return session == null || session.controlFloor == 0
+                ? Long.MIN_VALUE
+                : control.times.savedByMs(session.controlFloor).orElse(nowMs + 1);
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {

@@ -4,6 +4,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Where one dataset's partitions can be read, worked out once for each change of the control state. */
 final class Route {
@@ -19,9 +20,11 @@ final class Route {
     /** For older versions: the last time at which each is known to have been current. */
     final Map<Long, Long> currentAsOfMs;
 
-    // These two outlast the route, for as long as the dataset does.
+    // These outlast the route, for as long as the dataset does.
     final VersionChoice versions;
     final ReadLimits limits;
+    /** Null where tokens stay small anyway. */
+    final @Nullable Horizons horizons;
 
     Route(
             Dataset dataset,
@@ -29,7 +32,9 @@ final class Route {
             int servers,
             Map<Long, Long> currentAsOfMs,
             VersionChoice versions,
-            ReadLimits limits) {
+            ReadLimits limits,
+            @Nullable Horizons horizons) {
+        this.horizons = horizons;
         this.dataset = dataset;
         this.replicas = replicas;
         this.servers = servers;

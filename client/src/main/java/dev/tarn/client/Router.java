@@ -25,13 +25,15 @@ final class Router {
     private final Loop loop;
     private final Peers peers;
     private final StateFollower follower;
+    private final ControlTimes times;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private volatile ClusterState state = ClusterState.getDefaultInstance();
     private volatile long freshAsOfMs = Freshness.NEVER;
 
-    Router(String region, Loop loop, Peers peers, StateFollower follower) {
+    Router(String region, Loop loop, Peers peers, ControlView control) {
         this.loop = loop;
-        this.follower = follower;
+        follower = control.follower;
+        times = control.times;
         this.region = region;
         this.peers = peers;
     }
@@ -145,7 +147,20 @@ final class Router {
                 Math.min(atMost, state.getServersCount()),
                 before == null ? Map.of() : history(before, dataset),
                 versions(before, dataset),
-                before == null ? new ReadLimits(loop) : before.limits);
+                before == null ? new ReadLimits(loop) : before.limits,
+                horizons(state, before, dataset));
+    }
+
+    private @Nullable Horizons horizons(ClusterState state, @Nullable Route before, Dataset dataset) {
+        if (dataset.getSpec().getPartitions() <= Session.POSITIONS_ALWAYS_NAMED || !States.upgraded(state)) {
+            return null;
+        }
+        // After an accepted loss, offsets are used again.
+        return before == null
+                        || before.horizons == null
+                        || before.dataset.getLossesAccepted() != dataset.getLossesAccepted()
+                ? new Horizons(times, dataset)
+                : before.horizons;
     }
 
     private VersionChoice versions(@Nullable Route before, Dataset dataset) {

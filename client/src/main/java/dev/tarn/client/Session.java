@@ -1,9 +1,11 @@
 package dev.tarn.client;
 
+import dev.tarn.client.Horizons.Horizon;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -11,11 +13,19 @@ import java.util.Arrays;
  * may use it, and {@link #token} carries it to another process or region.
  */
 public final class Session {
+    /** A token names up to so many partitions' positions whatever their age, in about 1,000 characters. */
+    static final int POSITIONS_ALWAYS_NAMED = 128;
+
+    /** The session has seen writes that it no longer names, all saved before this record of the control log. Or 0. */
+    final long controlFloor;
+
     private final boolean awaitsHandover;
     private long datasetId;
     private long versionFloor;
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
+
+    private @Nullable Horizon horizon;
 
     public Session() {
         this(new SessionToken(0, 0, new long[0]), true);
@@ -26,6 +36,7 @@ public final class Session {
         datasetId = token.datasetId();
         versionFloor = token.versionFloor();
         positions = token.positions();
+        controlFloor = token.controlFloor();
     }
 
     /**
@@ -43,10 +54,24 @@ public final class Session {
 
     /** A URL-safe string for {@link #fromToken}. */
     public synchronized String token() {
-        return new SessionToken(datasetId, versionFloor, positions).encode();
+        if (horizon == null
+                || horizon.datasetId() != datasetId
+                || Arrays.stream(positions).filter(position -> position > 0).count() <= POSITIONS_ALWAYS_NAMED) {
+            return new SessionToken(datasetId, versionFloor, controlFloor, positions).encode();
+        }
+        long[] old = horizon.positions();
+        long[] recent = new long[positions.length];
+        Arrays.setAll(recent, partition -> positions[partition] > old[partition] ? positions[partition] : 0);
+        return new SessionToken(datasetId, versionFloor, Math.max(controlFloor, horizon.controlOffset()), recent)
+                .encode();
     }
 
-    /** One past the offset of the latest write that the session has made or seen in the partition, or 0. */
+    /** Lets the next token leave out the positions that are behind the horizon. */
+    synchronized void offer(@Nullable Horizon latest) {
+        horizon = latest;
+    }
+
+    /** One past the offset of the latest write that the session has made or seen in the partition, or 0 if it names none. */
     public synchronized long position(int partition) {
         return partition < positions.length ? positions[partition] : 0;
     }

@@ -14,12 +14,18 @@ import java.util.zip.CRC32C;
 
 /**
  * A session as text: base64url of a format byte, the dataset id, the version floor, a pair of varints (partitions
- * skipped, position) for each partition that has a position, and a CRC32C of all that.
+ * skipped, position) for each partition that has a position, and a CRC32C of all that. Format 2 has the
+ * {@link Session#controlFloor} after the version floor, and is written only if there is one.
  */
-record SessionToken(long datasetId, long versionFloor, long[] positions) {
-    private static final byte FORMAT = 1;
-    private static final int MAX_HEADER_BYTES = 1 + 8 + 9;
+record SessionToken(long datasetId, long versionFloor, long controlFloor, long[] positions) {
+    private static final byte PLAIN = 1;
+    private static final byte WITH_CONTROL_FLOOR = 2;
+    private static final int MAX_HEADER_BYTES = 1 + 8 + 9 + 9;
     private static final int MAX_PAIR_BYTES = 2 + 9;
+
+    SessionToken(long datasetId, long versionFloor, long[] positions) {
+        this(datasetId, versionFloor, 0, positions);
+    }
 
     String encode() {
         int pairs =
@@ -37,9 +43,12 @@ record SessionToken(long datasetId, long versionFloor, long[] positions) {
     }
 
     private void writeFields(CodedOutputStream out) throws IOException {
-        out.write(FORMAT);
+        out.write(controlFloor == 0 ? PLAIN : WITH_CONTROL_FLOOR);
         out.writeFixed64NoTag(datasetId);
         out.writeInt64NoTag(versionFloor);
+        if (controlFloor != 0) {
+            out.writeInt64NoTag(controlFloor);
+        }
         int next = 0;
         for (int partition = 0; partition < positions.length; partition++) {
             if (positions[partition] > 0) {
@@ -58,20 +67,21 @@ record SessionToken(long datasetId, long versionFloor, long[] positions) {
             if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
                 throw malformed();
             }
-            if (bytes[0] != FORMAT) {
+            if (bytes[0] != PLAIN && bytes[0] != WITH_CONTROL_FLOOR) {
                 throw new TarnException(
                         ErrorCode.INVALID,
                         "The session token has format " + bytes[0] + ", which this release doesn't know");
             }
-            return readFields(CodedInputStream.newInstance(bytes, 1, length - 1));
+            return readFields(CodedInputStream.newInstance(bytes, 1, length - 1), bytes[0]);
         } catch (IOException | IllegalArgumentException e) {
             throw malformed();
         }
     }
 
-    private static SessionToken readFields(CodedInputStream in) throws IOException {
+    private static SessionToken readFields(CodedInputStream in, byte format) throws IOException {
         long datasetId = in.readFixed64();
         long versionFloor = in.readInt64();
+        long controlFloor = format == PLAIN ? 0 : in.readInt64();
         long[] positions = new long[0];
         int next = 0;
         while (!in.isAtEnd()) {
@@ -86,10 +96,12 @@ record SessionToken(long datasetId, long versionFloor, long[] positions) {
             }
             positions[next - 1] = position;
         }
-        if (versionFloor < 0 || (datasetId == 0 && (versionFloor > 0 || next > 0))) {
+        if (versionFloor < 0
+                || controlFloor < 0
+                || (datasetId == 0 && (versionFloor > 0 || controlFloor > 0 || next > 0))) {
             throw malformed();
         }
-        return new SessionToken(datasetId, versionFloor, Arrays.copyOf(positions, next));
+        return new SessionToken(datasetId, versionFloor, controlFloor, Arrays.copyOf(positions, next));
     }
 
     private static int checksum(byte[] bytes, int length) {

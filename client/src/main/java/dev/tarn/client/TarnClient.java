@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.log.KafkaLog;
 import dev.tarn.log.Log;
 import dev.tarn.net.NettyLanes;
 import dev.tarn.net.NettyTransport;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -58,7 +58,7 @@ public final class TarnClient implements AutoCloseable {
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         peers = new Peers(region, loop, lanes);
-        Router router = new Router(region, loop, peers, control.follower);
+        Router router = new Router(region, loop, peers, control);
         Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
@@ -66,7 +66,7 @@ public final class TarnClient implements AutoCloseable {
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
         control.follower.start();
-        loop.execute(this::probeSuspects);
+        loop.execute(this::tick);
     }
 
     /** Returns once the client has the routing map and its connections. Throws UNAVAILABLE if no node answers. */
@@ -94,7 +94,7 @@ public final class TarnClient implements AutoCloseable {
         control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
             Function<Transport, RawDataset> over = transport -> {
                 List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router router = new Router(region, loop, new Peers(region, loop, lanes), control.follower);
+                Router router = new Router(region, loop, new Peers(region, loop, lanes), control);
                 Codings codings = new Codings(loop, transport);
                 return new RawDataset(name, new Reader(loop, lanes, control, router, codings, lifetime, 0), writer);
             };
@@ -118,7 +118,7 @@ public final class TarnClient implements AutoCloseable {
         }
         NettyTransport transport = new NettyTransport(cluster, 1);
         NettyLanes lanes = new NettyLanes(transport, threads);
-        Log log = new KafkaLog(cluster, region);
+        Log log = NoLog.orKafka(cluster, region);
         return new TarnClient(
                 cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom(), () -> {
                     try (transport;
@@ -221,6 +221,14 @@ public final class TarnClient implements AutoCloseable {
         return ReadCache.answering(reader, maxBytes, maxLag);
     }
 
+    /**
+     * What this client's reads have done so far, by dataset. Those of a name that the client didn't know as they began
+     * count under the empty name.
+     */
+    public Map<String, ReadMetrics> metrics() {
+        return reader.metrics();
+    }
+
     public ClusterConfig cluster() {
         return cluster;
     }
@@ -238,10 +246,11 @@ public final class TarnClient implements AutoCloseable {
         return log;
     }
 
-    private void probeSuspects() {
+    private void tick() {
         if (!lifetime.closed()) {
-            loop.schedule(Peers.PROBE_PERIOD_MS, this::probeSuspects);
+            loop.schedule(Peers.PROBE_PERIOD_MS, this::tick);
             peers.probeSuspects();
+            control.times.sample();
         }
     }
 

@@ -78,6 +78,9 @@ final class Writer {
     }
 
     private CompletableFuture<WriteResult> submit(Request request) {
+        if (NoLog.is(log)) {
+            return completedFuture(WriteResult.refused(NoLog.refusal()));
+        }
         return queue.submit(request.name(), new Call(request, tryEncode(request, known(request.name()))));
     }
 

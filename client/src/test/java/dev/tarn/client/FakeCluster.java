@@ -104,15 +104,16 @@ final class FakeCluster implements Transport {
     }
 
     void putDataset(long id, DatasetSpec.Builder spec, String... schemas) {
+        int partitions = spec.getPartitions() > 0 ? spec.getPartitions() : PARTITIONS;
         Dataset.Builder dataset = Dataset.newBuilder()
                 .setId(id)
-                .setSpec(spec.setPartitions(PARTITIONS))
+                .setSpec(spec.setPartitions(partitions))
                 .addAllSchemas(List.of(schemas));
-        dataset.addAllTrim(Collections.nCopies(PARTITIONS, 0L))
+        dataset.addAllTrim(Collections.nCopies(partitions, 0L))
                 .addVersions(Version.newBuilder().setNumber(1));
         for (String region : REGIONS) {
             RegionPlacement.Builder placement = RegionPlacement.newBuilder();
-            for (int partition = 0; partition < PARTITIONS; partition++) {
+            for (int partition = 0; partition < partitions; partition++) {
                 placement.addPartitions(Placement.newBuilder()
                         .addAllReplicas(IntStream.range(partition, partition + 3)
                                 .mapToObj(i -> region + "-" + i % SERVERS)
@@ -120,7 +121,7 @@ final class FakeCluster implements Transport {
             }
             dataset.putPlacements(region, placement.build());
         }
-        await(log.create(Topic.stream(id), PARTITIONS));
+        await(log.create(Topic.stream(id), partitions));
         change(state -> state.putDatasets(spec.getName(), dataset.build()));
     }
 

@@ -20,7 +20,7 @@ class SessionTokenTest {
         long[] positions = random.longs(random.nextInt(300))
                 .map(bits -> bits < 0 ? 0 : bits >>> random.nextInt(63))
                 .toArray();
-        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), positions);
+        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), positions);
     }
 
     private static String encode(byte[] bytes) {
@@ -42,6 +42,7 @@ class SessionTokenTest {
             SessionToken parsed = SessionToken.parse(token.encode());
             assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
             assertThat(parsed.datasetId()).isEqualTo(token.datasetId());
+            assertThat(parsed.controlFloor()).isEqualTo(token.controlFloor());
             assertThat(parsed.versionFloor()).isEqualTo(token.versionFloor());
             assertThat(Arrays.copyOf(parsed.positions(), token.positions().length))
                     .isEqualTo(token.positions());
@@ -53,7 +54,7 @@ class SessionTokenTest {
     void theLargestSessionFitsTheLimit() {
         long[] positions = new long[Limits.PARTITIONS];
         Arrays.fill(positions, Long.MAX_VALUE);
-        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, positions).encode())
+        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, positions).encode())
                         .positions())
                 .isEqualTo(positions);
     }
@@ -81,6 +82,7 @@ class SessionTokenTest {
             try {
                 SessionToken token = SessionToken.parse(withValidChecksum(bytes));
                 assertThat(token.versionFloor()).isNotNegative();
+                assertThat(token.controlFloor()).isNotNegative();
                 assertThat(token.positions().length).isLessThanOrEqualTo(Limits.PARTITIONS);
                 assertThat(Arrays.stream(token.positions()).min().orElse(0)).isNotNegative();
             } catch (TarnException e) {
@@ -92,7 +94,7 @@ class SessionTokenTest {
     @Test
     void namesAnUnknownFormat() {
         byte[] bytes = Base64.getUrlDecoder().decode(randomToken().encode());
-        bytes[0] = 2;
-        assertThatThrownBy(() -> Session.fromToken(withValidChecksum(bytes))).hasMessageContaining("format 2");
+        bytes[0] = 3;
+        assertThatThrownBy(() -> Session.fromToken(withValidChecksum(bytes))).hasMessageContaining("format 3");
     }
 }
