@@ -59,7 +59,7 @@ public interface Target {
         }
 
         @Nullable
-        ByteBuffer value(int index) {
+        public ByteBuffer value(int index) {
             if (views != null) {
                 return views.get(index);
             }

@@ -67,12 +67,12 @@ final class FeatureTarget extends OwnValuesTarget {
             throw new UncheckedIOException(e);
         }
         byte[] value = out.toByteArray();
-        return ByteBuffer.wrap(value).putInt(checksum(value)).array();
+        return ByteBuffer.wrap(value).putInt(checksum(ByteBuffer.wrap(value))).array();
     }
 
-    private static int checksum(byte[] value) {
+    private static int checksum(ByteBuffer value) {
         CRC32C crc = new CRC32C();
-        crc.update(value, Integer.BYTES, value.length - Integer.BYTES);
+        crc.update(value.slice().position(Integer.BYTES));
         return (int) crc.getValue();
     }
 
@@ -84,10 +84,8 @@ final class FeatureTarget extends OwnValuesTarget {
     @Override
     public boolean isRight(long[] numbers, Answer answer) {
         for (int i = 0; i < numbers.length; i++) {
-            byte[] value = answer.values().get(i);
-            if (value == null
-                    || ByteBuffer.wrap(value).getInt() != checksum(value)
-                    || ByteBuffer.wrap(value).getLong(Integer.BYTES) != numbers[i]) {
+            ByteBuffer value = answer.value(i);
+            if (value == null || value.getInt(0) != checksum(value) || value.getLong(Integer.BYTES) != numbers[i]) {
                 return false;
             }
         }
