@@ -6,8 +6,15 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.View;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -83,6 +90,50 @@ class CompressionIT {
                 .isNotEmpty()
                 .allMatch(bytes -> bytes.asLong() < 2 * pushedBytes);
         cluster.tarn("dataset", "delete", "kept", "--confirm");
+    }
+
+    @Test
+    void streamedRowsAreCompressedInTheLogAndReadAsTheyWereWritten() throws Exception {
+        cluster.tarn("dataset", "create", "streamed", "--key=id", "--partitions=1", "--schema", SCHEMA);
+        List<@Nullable ObjectNode> rows = rows(4);
+        rows.forEach(row -> row.put("text", row.get("text").asText().repeat(3)));
+        Path file = Files.write(
+                dir.resolve("rows.jsonl"), rows.stream().map(String::valueOf).toList());
+        cluster.tarn("write", "streamed", file.toString());
+        change("streamed", rows);
+        assertReads("streamed", rows);
+        cluster.tarn("verify", "streamed");
+
+        long logBytes = 0;
+        try (Log log = new KafkaLog(cluster.config(), "east");
+                Log.Cursor cursor = log.open(
+                        Topic.stream(client.admin().state().getDatasetsOrThrow("streamed")),
+                        0,
+                        0,
+                        LogRecord.NO_EPOCH)) {
+            for (int puts = 0; puts < KEYS.size(); ) {
+                for (LogRecord record : cursor.next().join()) {
+                    logBytes += record.value().length;
+                    puts += StreamRecord.parseFrom(record.value()).hasPut() ? 1 : 0;
+                }
+            }
+        }
+        assertThat(logBytes).isLessThan(Files.size(file) / 3);
+    }
+
+    @Test
+    void bytesThatLookCompressedReadAsTheyWereWritten() {
+        byte[] value = PackedValues.tryPack(new byte[1000]).orElseThrow();
+        for (String ttl : List.of("0", "1d")) {
+            cluster.tarn("dataset", "create", "lookalike" + ttl, "--bytes", "--partitions=1", "--ttl=" + ttl);
+            RawDataset dataset = client.raw("lookalike" + ttl);
+            List<byte[]> keys = List.of(new byte[] {1}, new byte[] {2});
+            dataset.put(keys.get(0), value);
+            dataset.put(keys.get(1), new byte[1000]);
+            await().atMost(PATIENCE)
+                    .untilAsserted(
+                            () -> assertThat(dataset.getAll(keys).values()).containsExactly(value, new byte[1000]));
+        }
     }
 
     /** Rows of the same phrases in any order, of which a dictionary makes far more than zstd alone. */

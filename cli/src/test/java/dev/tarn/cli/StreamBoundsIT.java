@@ -73,7 +73,13 @@ class StreamBoundsIT {
     static void start() {
         cluster = TestCluster.create(1);
         useHeaps(256);
-        client = TarnClient.connect(cluster.config(), "east");
+        // The rows must be as large in the stores as they look.
+        System.setProperty("tarn.client.compressWrites", "false");
+        try {
+            client = TarnClient.connect(cluster.config(), "east");
+        } finally {
+            System.clearProperty("tarn.client.compressWrites");
+        }
     }
 
     @AfterAll

@@ -1,6 +1,7 @@
 package dev.tarn.client;
 
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.records.ValueCodec;
@@ -77,7 +78,12 @@ final class Answers {
         return copy;
     }
 
-    /** Only a base's values are ever compressed. */
+    boolean isPacked(int key) {
+        byte[] array = arrays[key];
+        return array != null && positions[key] != 0 && PackedValues.isPacked(array, starts[key], lengths[key]);
+    }
+
+    /** In the base's coding. */
     boolean mayBeCompressed(int key) {
         byte[] array = arrays[key];
         return array != null && positions[key] == 0 && Coding.mayBeCompressed(array, starts[key], lengths[key]);
@@ -101,8 +107,11 @@ final class Answers {
             byte[] array = arrays[key];
             if (array != null && lengths[key] > 0 && !(compressed && mayBeCompressed(key))) {
                 // Ids below 128 take one byte.
-                int first = array[starts[key]];
-                int id = first >= 0 ? first : ValueCodec.schemaId(ByteBuffer.wrap(array, starts[key], lengths[key]));
+                int skipped = isPacked(key) ? PackedValues.HEAD_AT : 0;
+                int first = array[starts[key] + skipped];
+                int id = first >= 0
+                        ? first
+                        : ValueCodec.schemaId(ByteBuffer.wrap(array, starts[key] + skipped, lengths[key] - skipped));
                 highest = Math.max(highest, id);
             }
         }

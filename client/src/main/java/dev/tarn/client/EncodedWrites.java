@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A batch of writes as log records. Making one checks them all. */
@@ -30,16 +31,20 @@ final class EncodedWrites {
     final byte[][] records;
     final int[] partitions;
 
+    /** The writes stay in memory as they came, so they count at that size. */
+    private final int[] plainBytes;
+
     private final DatasetCodec codec;
     private final Map<Integer, Long> fingerprints = new HashMap<>();
 
-    EncodedWrites(Dataset dataset, List<Write> writes) {
+    EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
         Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
         this.dataset = dataset;
         this.writes = List.copyOf(writes);
         codec = DatasetCodec.of(dataset);
         records = new byte[writes.size()][];
         partitions = new int[writes.size()];
+        plainBytes = new int[writes.size()];
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         long bytes = 0;
         int index = 0;
@@ -47,7 +52,9 @@ final class EncodedWrites {
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
-            records[index++] = checked(write.record()).toByteArray();
+            StreamRecord record = checked(write.record());
+            plainBytes[index] = record.getSerializedSize();
+            records[index++] = packer.apply(record).toByteArray();
             bytes += key.length + StreamRecords.valueBytes(write.record());
             Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
         }
@@ -55,7 +62,7 @@ final class EncodedWrites {
 
     /** What a write counts for in a queue. */
     long bytes(int index) {
-        return (long) records[index].length + OVERHEAD_BYTES;
+        return (long) plainBytes[index] + OVERHEAD_BYTES;
     }
 
     long bytes() {

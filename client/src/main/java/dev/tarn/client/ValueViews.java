@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.PackedValues;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,7 +25,7 @@ public final class ValueViews implements AutoCloseable {
     private final long lagMs;
     private final Dataset dataset;
     private final Coding coding;
-    /** By distinct key, the values that are compressed. Null if the base is plain. */
+    /** By distinct key, the values that are compressed. Null if none is. */
     private final byte[] @Nullable [] frames;
 
     private boolean closed;
@@ -37,18 +38,20 @@ public final class ValueViews implements AutoCloseable {
         this.lagMs = lagMs;
         this.dataset = dataset;
         int[] sizes = answers.lengths;
-        if (coding.dictionary().isPresent()) {
-            sizes = sizes.clone();
-            frames = new byte[sizes.length][];
-            for (int key = 0; key < sizes.length; key++) {
-                if (answers.mayBeCompressed(key)) {
-                    frames[key] = requireNonNull(answers.copyOf(key));
-                    sizes[key] = coding.decodedBytes(frames[key]);
+        byte[][] found = null;
+        boolean coded = coding.dictionary().isPresent();
+        for (int key = 0; key < sizes.length; key++) {
+            boolean packed = answers.isPacked(key);
+            if (packed || (coded && answers.mayBeCompressed(key))) {
+                if (found == null) {
+                    sizes = sizes.clone();
+                    found = new byte[sizes.length][];
                 }
+                found[key] = requireNonNull(answers.copyOf(key));
+                sizes[key] = packed ? PackedValues.unpackedBytes(found[key]) : coding.decodedBytes(found[key]);
             }
-        } else {
-            frames = null;
         }
+        frames = found;
         long bytes = 0;
         for (int index = 0; index < size(); index++) {
             bytes += sizes[keyAt(index)];
@@ -83,7 +86,7 @@ public final class ValueViews implements AutoCloseable {
         }
         int key = keyAt(Objects.checkIndex(index, size()));
         if (frames != null && frames[key] != null) {
-            return ByteBuffer.wrap(coding.decode(frames[key])).asReadOnlyBuffer();
+            return ByteBuffer.wrap(decode(frames[key], coding)).asReadOnlyBuffer();
         }
         byte[] array = answers.arrays[key];
         return array == null
@@ -131,8 +134,13 @@ public final class ValueViews implements AutoCloseable {
             byte[][] plain, byte[][] frames, int @Nullable [] order, Coding coding) {
         return index -> {
             byte[] frame = frames[order == null ? index : order[index]];
-            return frame == null ? plain[index] : coding.decode(frame);
+            return frame == null ? plain[index] : decode(frame, coding);
         };
+    }
+
+    /** A base's frame starts otherwise than a packed value. */
+    private static byte[] decode(byte[] frame, Coding coding) {
+        return Coding.mayBeCompressed(frame) ? coding.decode(frame) : PackedValues.unpack(frame);
     }
 
     private int keyAt(int index) {

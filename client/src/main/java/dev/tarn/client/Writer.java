@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +38,9 @@ final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             BooleanSupplier inTurn,
-            Log log) {
-        EncodedWrites encode(Dataset dataset) {
-            EncodedWrites writes = new EncodedWrites(dataset, encoder.apply(dataset));
-            if (session != null) {
-                session.bind(dataset);
-            }
-            return writes;
-        }
-    }
+            Log log) {}
+
+    private static final int PACKERS = 64;
 
     private final Loop loop;
     private final Log log;
@@ -52,6 +48,10 @@ final class Writer {
     private final Commands commands;
     private final Handover handover;
     private final WriteQueue queue;
+    private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
+    /** Datasets that share one may try a few values more or fewer. */
+    private final List<PutPacker> packers =
+            Stream.generate(PutPacker::new).limit(PACKERS).toList();
 
     Writer(Loop loop, Log log, ControlView control, Commands commands, Handover handover, Lifetime lifetime) {
         this.handover = handover;
@@ -107,13 +107,24 @@ final class Writer {
                 ? completedFuture(writes)
                 : synced.thenCompose(done -> register(
                                 States.requireDataset(control.state(), request.name(), 0), request, deadlineMs))
-                        .thenApply(request::encode);
+                        .thenApply(dataset -> encode(request, dataset));
         return encoded.thenCompose(batch -> openStream(batch, deadlineMs));
     }
 
-    private static @Nullable EncodedWrites tryEncode(Request request, @Nullable Dataset dataset) {
+    private EncodedWrites encode(Request request, Dataset dataset) {
+        UnaryOperator<StreamRecord> packer = compresses && States.upgraded(control.state())
+                ? packers.get(Math.floorMod(dataset.getId(), PACKERS))::pack
+                : UnaryOperator.identity();
+        EncodedWrites writes = new EncodedWrites(dataset, request.encoder().apply(dataset), packer);
+        if (request.session() != null) {
+            request.session().bind(dataset);
+        }
+        return writes;
+    }
+
+    private @Nullable EncodedWrites tryEncode(Request request, @Nullable Dataset dataset) {
         try {
-            return dataset == null ? null : request.encode(dataset);
+            return dataset == null ? null : encode(request, dataset);
         } catch (RuntimeException mayFitANewerState) {
             return null;
         }

@@ -197,7 +197,9 @@ class WriteOverloadTest {
         loop.runFor(10);
         AtomicLong sent = new AtomicLong();
         EncodedWrites writes = new EncodedWrites(
-                client.admin().state().getDatasetsOrThrow("d"), List.of(Write.put(HOT, new byte[4 << 20])));
+                client.admin().state().getDatasetsOrThrow("d"),
+                List.of(Write.put(HOT, new byte[4 << 20])),
+                record -> record);
         WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
             @Override
             public EncodedWrites encoded() {

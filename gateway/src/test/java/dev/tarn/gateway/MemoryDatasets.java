@@ -13,6 +13,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -81,7 +82,7 @@ final class MemoryDatasets implements Datasets, Catalog {
         for (Write write : writes.apply(codec)) {
             StreamRecord record = WriteRecords.of(write);
             values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
-                case PUT -> record.getPut().toByteArray();
+                case PUT -> PackedValues.unpack(record.getPut().toByteArray());
                 case SET -> codec.updates().merge(before, List.of(record.getSet()));
                 default -> null;
             });

@@ -4,6 +4,8 @@ import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.StreamRecordOrBuilder;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.PackedValues;
+import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
@@ -21,7 +23,7 @@ public final class StreamRecords {
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
         boolean merges = record.hasAdd() || record.hasAppend() || record.hasEventMs() || record.hasOrder();
-        return merges || !record.getIdBytes().isEmpty() ? FORMAT : 1;
+        return merges || record.getPacked() || !record.getIdBytes().isEmpty() ? FORMAT : 1;
     }
 
     /** The schema that a write names, if any. */
@@ -29,10 +31,26 @@ public final class StreamRecords {
         if (codec.isBytes() || record.hasDelete()) {
             return OptionalInt.empty();
         }
+        int headAt = record.getPacked()
+                ? Math.min(PackedValues.HEAD_AT, record.getPut().size())
+                : 0;
         return OptionalInt.of(
                 record.hasPut()
-                        ? ValueCodec.schemaId(record.getPut().asReadOnlyByteBuffer())
+                        ? ValueCodec.schemaId(record.getPut().substring(headAt).asReadOnlyByteBuffer())
                         : fields(record).getSchemaId());
+    }
+
+    /** A put's value. Throws if it is packed wrongly. */
+    public static ByteBuffer row(StreamRecord record) {
+        if (!record.getPacked()) {
+            return record.getPut().asReadOnlyByteBuffer();
+        }
+        byte[] packed = record.getPut().toByteArray();
+        if (!PackedValues.isPacked(packed, 0, packed.length)) {
+            throw new Misfit("A write says that it is a packed put, and is not");
+        }
+        Limits.check("A value's size in bytes", PackedValues.unpackedBytes(packed), Limits.VALUE_BYTES);
+        return ByteBuffer.wrap(PackedValues.unpack(packed));
     }
 
     public static int valueBytes(StreamRecord record) {
@@ -50,8 +68,9 @@ public final class StreamRecords {
         if (record.hasOrder() && !record.hasDelete()) {
             throw new Misfit("Only a delete has its order apart from its fields");
         }
+        ByteBuffer row = row(record);
         switch (record.getChangeCase()) {
-            case PUT -> codec.values().validate(record.getPut().asReadOnlyByteBuffer(), origin);
+            case PUT -> codec.values().validate(row, origin);
             case SET -> codec.updates().validate(record.getSet(), origin);
             case ADD -> codec.updates().validateAmounts(record.getAdd());
             case APPEND -> {
@@ -73,7 +92,7 @@ public final class StreamRecords {
                     .ofField(set.getSchemaId(), set.getFieldsOrThrow(column).asReadOnlyByteBuffer());
         }
         if (record.hasPut()) {
-            return codec.orderColumn(column).ofValue(record.getPut().asReadOnlyByteBuffer());
+            return codec.orderColumn(column).ofValue(row(record));
         }
         return record.hasOrder() ? OptionalLong.of(record.getOrder()) : OptionalLong.empty();
     }

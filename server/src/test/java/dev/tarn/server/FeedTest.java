@@ -9,6 +9,7 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.DigestResult;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.nio.file.Path;
@@ -57,6 +58,21 @@ class FeedTest {
         assertThat(c.text(0, KEY)).isNull();
         assertThat(c.read(0, KEY).lagMs()).isLessThan(2_000);
         assertThat(b.logBytes() + c.logBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void aPackedPutStaysPackedUnlessTheCallerCannotUnpackIt() {
+        byte[] value = new byte[5000];
+        byte[] packed = PackedValues.tryPack(value).orElseThrow();
+        rig.append(Rig.record(KEY).setFormat(2).setPacked(true).setPut(ByteString.copyFrom(packed)));
+        rig.append(Rig.record("plain").setPut(ByteString.copyFrom(packed)));
+        rig.loop.runFor(500);
+        assertThat(c.bytes(0, KEY)).isEqualTo(packed);
+        assertThat(PackedValues.unpack(c.bytes(0, "plain"))).isEqualTo(packed);
+
+        c.askedByFirstRelease = true;
+        assertThat(c.bytes(0, KEY)).isEqualTo(value);
+        assertThat(c.bytes(0, "plain")).isEqualTo(packed);
     }
 
     @ParameterizedTest

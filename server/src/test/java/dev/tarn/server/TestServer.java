@@ -52,6 +52,9 @@ final class TestServer implements Transport {
     final NodeConfig node;
     final MeterRegistry meters = new SimpleMeterRegistry();
     final MemoryConnection log;
+    /** Gets come without their trailer, as from a client of 0.1.0. */
+    boolean askedByFirstRelease;
+
     boolean paused;
     boolean cutOff;
     boolean slowWorkHeld;
@@ -210,6 +213,9 @@ final class TestServer implements Transport {
     private CompletableFuture<GetReply> hand(GetRequest get) {
         ByteBuf request = Unpooled.buffer();
         RequestCodec.write(get, request);
+        if (askedByFirstRelease) {
+            request.writerIndex(request.writerIndex() - 2 * Integer.BYTES);
+        }
         CompletableFuture<GetReply> reply = new CompletableFuture<>();
         process().reads().serve(request, new GetService.Exchange() {
             @Override

@@ -7,6 +7,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
@@ -101,7 +102,7 @@ final class LargeRows {
 
     private byte @Nullable [] after(byte @Nullable [] row, StreamRecord write) {
         if (write.hasPut() || write.hasDelete()) {
-            return write.hasPut() ? write.getPut().toByteArray() : null;
+            return write.hasPut() ? PackedValues.unpack(write.getPut().toByteArray()) : null;
         }
         RowEditor editor = DatasetCodec.of(dataset()).updates().edit(row == null ? null : ByteBuffer.wrap(row));
         FieldUpdates fields = StreamRecords.fields(write);
@@ -128,8 +129,12 @@ final class LargeRows {
             }
             GetReply reply = answer.resultNow();
             return reply.outcomes()[0] == (row.getValue() == null ? GetReply.Outcome.ABSENT : GetReply.Outcome.FOUND)
-                    && Arrays.equals(reply.values()[0], row.getValue());
+                    && Arrays.equals(unpacked(reply.values()[0]), row.getValue());
         });
+    }
+
+    private static byte @Nullable [] unpacked(byte @Nullable [] stored) {
+        return stored == null ? null : PackedValues.unpack(stored);
     }
 
     List<SimServer> line(String region) {

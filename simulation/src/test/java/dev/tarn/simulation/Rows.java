@@ -10,6 +10,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
@@ -73,7 +74,9 @@ final class Rows {
             FieldUpdates set = write.getSet();
             return new Answer(before.key(), before.whole(), field(set, "x", before.x()), field(set, "y", before.y()));
         }
-        return decode(before.key(), write.hasPut() ? write.getPut().toByteArray() : null);
+        return decode(
+                before.key(),
+                write.hasPut() ? PackedValues.unpack(write.getPut().toByteArray()) : null);
     }
 
     private static long field(FieldUpdates updates, String name, long otherwise) {

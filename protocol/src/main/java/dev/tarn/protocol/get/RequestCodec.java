@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * held    = key:2 position:6                   the key by its index
  * </pre>
  *
- * The top bit of {@code schemas} is {@link GetRequest#abroad}. Release 0.1.0 neither sends nor reads anything after the keys.
+ * The top bit of {@code schemas} is {@link GetRequest#abroad}, and the next is {@link #unpacks}. Release 0.1.0 neither sends nor reads anything after the keys.
  *
  * <p>An instance reads requests one after another, without allocating for their keys.
  */
@@ -28,6 +28,7 @@ public final class RequestCodec {
     private static final int HEADER_BYTES = 29;
     private static final int HAS_POSITION = 0x8000;
     private static final int ABROAD = Integer.MIN_VALUE;
+    private static final int UNPACKS = 1 << 30;
     private static final int HELD_POSITION_BITS = 48;
     private static final int RETAINED_BYTES = 1 << 20;
     private static final byte FIELDS = 0;
@@ -71,7 +72,7 @@ public final class RequestCodec {
             }
             bytes.put(keys[i]);
         }
-        bytes.putInt(request.timeoutMs()).putInt(request.schemas() | (request.abroad() ? ABROAD : 0));
+        bytes.putInt(request.timeoutMs()).putInt(request.schemas() | UNPACKS | (request.abroad() ? ABROAD : 0));
         for (int i = 0; i < held.length; i++) {
             if (held[i] != GetRequest.NOT_HELD) {
                 bytes.putLong((long) i << HELD_POSITION_BITS | held[i]);
@@ -167,11 +168,16 @@ public final class RequestCodec {
     }
 
     public int schemas() {
-        return schemas & ~ABROAD;
+        return schemas & ~(ABROAD | UNPACKS);
     }
 
     public boolean abroad() {
         return (schemas & ABROAD) != 0;
+    }
+
+    /** Whether streamed values may come {@linkplain dev.tarn.protocol.batch.PackedValues packed}. */
+    public boolean unpacks() {
+        return (schemas & UNPACKS) != 0;
     }
 
     public boolean asStored() {

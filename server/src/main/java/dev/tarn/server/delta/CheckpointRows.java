@@ -3,6 +3,7 @@ package dev.tarn.server.delta;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
@@ -90,7 +91,9 @@ public final class CheckpointRows implements AutoCloseable {
             addedKeys += pushed ? 0 : 1;
             output.accept(
                     key,
-                    entry.offset() < 0 ? entry.value() : live.beneath().coding().encode(entry.value()));
+                    entry.offset() < 0
+                            ? entry.value()
+                            : live.beneath().coding().encode(PackedValues.unpack(entry.value())));
             return;
         }
         Delta delta = withoutExpired(key, StoredWrites.delta(entry));

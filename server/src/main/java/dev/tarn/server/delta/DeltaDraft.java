@@ -7,6 +7,7 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.FieldPart;
 import dev.tarn.records.OrderColumn;
@@ -100,7 +101,9 @@ final class DeltaDraft {
         }
         Delta.Builder delta = reader.delta(entry).toBuilder();
         if (entry.kind() != Kind.DELTA && delta.hasRow()) {
-            orderOf(delta.getRow().getInline().asReadOnlyByteBuffer()).ifPresent(delta::setOrder);
+            if (rules.order() != null) {
+                orderOf(unpacked(delta.getRow())).ifPresent(delta::setOrder);
+            }
             // An ordered put is among the deltas, where this one will take its place.
             boolean stays = rules.order() == null || entry.offset() < 0;
             if (stays && delta.getRow().getSize() > rules.inlineBytes()) {
@@ -146,13 +149,15 @@ final class DeltaDraft {
 
     /** Such a row is served as it is stored, and its order is read from it again when it is needed. */
     private boolean isPlainPut(Delta delta) {
-        if (!delta.getRow().hasInline() || delta.getChangesCount() > 0 || delta.hasExpiresAtMs()) {
+        if (!delta.hasOrder() || !delta.getRow().hasInline() || delta.getChangesCount() > 0 || delta.hasExpiresAtMs()) {
             return false;
         }
-        ByteBuffer row = delta.getRow().getInline().asReadOnlyByteBuffer();
-        return delta.hasOrder()
-                && isKnown(ValueCodec.schemaId(row))
-                && orderOf(row).equals(OptionalLong.of(delta.getOrder()));
+        ByteBuffer row = unpacked(delta.getRow());
+        return isKnown(ValueCodec.schemaId(row)) && orderOf(row).equals(OptionalLong.of(delta.getOrder()));
+    }
+
+    private static ByteBuffer unpacked(Part row) {
+        return ByteBuffer.wrap(PackedValues.unpack(row.getInline().toByteArray()));
     }
 
     private boolean isKnown(int schemaId) {

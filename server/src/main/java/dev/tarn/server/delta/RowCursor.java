@@ -2,6 +2,7 @@ package dev.tarn.server.delta;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
@@ -106,7 +107,10 @@ public final class RowCursor implements AutoCloseable {
     private @Nullable Row row(StreamEntry entry) {
         if (entry.kind() == Kind.PUT) {
             boolean absent = codec.updates().isUnfinished(entry.value(), 0, entry.value().length);
-            return absent ? null : new Row(entry.key(), entry.value(), entry.offset() < 0);
+            boolean coded = entry.offset() < 0;
+            return absent
+                    ? null
+                    : new Row(entry.key(), coded ? entry.value() : PackedValues.unpack(entry.value()), coded);
         }
         try {
             byte[] value = reader.resolve(entry, snapshot.stream().state(), null, _ -> {})

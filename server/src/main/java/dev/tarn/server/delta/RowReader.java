@@ -8,6 +8,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
@@ -34,10 +35,18 @@ public final class RowReader {
     /**
      * What a key reads as.
      *
-     * @param value null for an absent key
+     * @param stored the value in its {@linkplain PackedValues stream form}, or null for an absent key
      * @param position what a replica must have reached to give this answer or a later one
      */
-    public record Resolved(byte @Nullable [] value, long position) {}
+    public record Resolved(byte @Nullable [] stored, long position) {
+        static Resolved of(byte @Nullable [] value, long position) {
+            return new Resolved(value == null ? null : PackedValues.escape(value), position);
+        }
+
+        public byte @Nullable [] value() {
+            return stored == null ? null : PackedValues.unpack(stored);
+        }
+    }
 
     /** A later write has taken the place of the part that a delta names. */
     static final class Overwritten extends RuntimeException {
@@ -57,7 +66,7 @@ public final class RowReader {
     public Resolved read(byte[] key) {
         StreamState state = layers.stream().state();
         StreamEntry entry = find(key);
-        return entry == null ? new Resolved(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
+        return entry == null ? Resolved.of(pushedRow(key), 0) : resolve(entry, state, null, _ -> {});
     }
 
     /**
@@ -96,7 +105,14 @@ public final class RowReader {
         byte[] row = delta.getHidesBase()
                 ? delta.hasRow() ? load(key, delta.getRow()).toByteArray() : null
                 : inBase(key);
-        return new Resolved(FieldChanges.apply(row, delta.getChangesList(), part -> load(key, part), codec), position);
+        if (row != null && delta.getHidesBase() && PackedValues.isPacked(row, 0, row.length)) {
+            if (delta.getChangesCount() == 0) {
+                return new Resolved(row, position);
+            }
+            beforeReading.accept(PackedValues.unpackedBytes(row));
+            row = PackedValues.unpack(row);
+        }
+        return Resolved.of(FieldChanges.apply(row, delta.getChangesList(), part -> load(key, part), codec), position);
     }
 
     private static long size(Delta delta) {
@@ -122,10 +138,12 @@ public final class RowReader {
     Delta delta(StreamEntry entry) {
         boolean coded = entry.kind() == Kind.PUT && entry.offset() < 0;
         return StoredWrites.delta(
-                coded
-                        ? new StreamEntry(
-                                entry.key(), -1, Kind.PUT, layers.beneath().decode(entry.value()))
-                        : entry);
+                coded ? new StreamEntry(entry.key(), -1, Kind.PUT, streamForm(entry.value())) : entry);
+    }
+
+    /** Of a put in a checkpoint, which is coded as the base is. */
+    private byte[] streamForm(byte[] coded) {
+        return PackedValues.escape(layers.beneath().decode(coded));
     }
 
     /** Throws {@link Overwritten}. */
@@ -157,7 +175,7 @@ public final class RowReader {
         if (stored == null) {
             throw new TarnException(ErrorCode.CORRUPT, "A delta names a part that its checkpoint lacks");
         }
-        return unsafeWrap(part.hasPut() ? layers.beneath().decode(stored) : stored);
+        return unsafeWrap(part.hasPut() ? streamForm(stored) : stored);
     }
 
     byte @Nullable [] pushedRow(byte[] key) {

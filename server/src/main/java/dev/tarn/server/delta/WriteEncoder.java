@@ -10,6 +10,7 @@ import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.FieldPart;
 import dev.tarn.records.StreamRecords;
@@ -58,15 +59,20 @@ public final class WriteEncoder {
         } else if (record.hasDelete()) {
             chunk.add(key, offset, Kind.DELETE, ByteString.EMPTY);
         } else if (ttlMs > 0) {
-            chunk.add(key, offset, Kind.EXPIRING_PUT, StoredWrites.numbered(expiresAtMs, record.getPut()));
+            chunk.add(key, offset, Kind.EXPIRING_PUT, StoredWrites.numbered(expiresAtMs, row(record)));
         } else {
-            chunk.add(key, offset, Kind.PUT, record.getPut());
+            chunk.add(key, offset, Kind.PUT, row(record));
         }
+    }
+
+    /** In its stream form. */
+    private static ByteString row(StreamRecord put) {
+        return put.getPacked() ? put.getPut() : PackedValues.escape(put.getPut());
     }
 
     private Delta.Builder delta(StreamRecord record) {
         return switch (record.getChangeCase()) {
-            case PUT -> Delta.newBuilder().setHidesBase(true).setRow(StoredWrites.inline(record.getPut()));
+            case PUT -> Delta.newBuilder().setHidesBase(true).setRow(StoredWrites.inline(row(record)));
             case DELETE -> Delta.newBuilder().setHidesBase(true);
             case SET -> StoredWrites.setting(record.getSet(), name -> column(record.getSet(), name));
             case ADD -> adding(record.getAdd());

@@ -191,7 +191,8 @@ final class BatchRead {
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
-            boolean asStored = request.asStored() && view == null && valueBytes <= MAX_STORED_BYTES;
+            boolean asStored =
+                    request.asStored() && request.unpacks() && view == null && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
             replyBytes = out.writerIndex() - start;
@@ -217,7 +218,8 @@ final class BatchRead {
     }
 
     private void writeAnswers(ByteBuf out, @Nullable ViewRead view, int storedBytes) {
-        CheckedAnswers checked = new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane);
+        CheckedAnswers checked =
+                new CheckedAnswers(lookups, source().codec(), view, out, storedBytes, group.lane, request.unpacks());
         for (int key = 0; key < request.count(); key++) {
             int slot = slots[key];
             if (slot < 0) {

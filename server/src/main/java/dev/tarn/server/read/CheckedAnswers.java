@@ -3,6 +3,7 @@ package dev.tarn.server.read;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.records.DatasetCodec;
@@ -25,12 +26,20 @@ final class CheckedAnswers {
     private final @Nullable ViewRead view;
     private final ByteBuf out;
     private final Lane lane;
+    private final boolean callerUnpacks;
     private long valueBytes;
     private long examinedBytes;
 
     /** @param storedBytes what the reply holds already */
     CheckedAnswers(
-            LookupBatch lookups, DatasetCodec codec, @Nullable ViewRead view, ByteBuf out, int storedBytes, Lane lane) {
+            LookupBatch lookups,
+            DatasetCodec codec,
+            @Nullable ViewRead view,
+            ByteBuf out,
+            int storedBytes,
+            Lane lane,
+            boolean callerUnpacks) {
+        this.callerUnpacks = callerUnpacks;
         this.lane = lane;
         this.lookups = lookups;
         this.codec = codec;
@@ -68,6 +77,8 @@ final class CheckedAnswers {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
             byte[] value = held.version().layers().beneath().decode(lookups.value());
             writeValue(position, value, 0, value.length);
+        } else if (position > 0 && PackedValues.isPacked(bytes, start, length)) {
+            writeStreamed(position, lookups.value());
         } else {
             if (view != null) {
                 view.remember(lookup, ByteBuffer.wrap(bytes, start, length));
@@ -93,12 +104,17 @@ final class CheckedAnswers {
             }
             return;
         }
-        byte[] value = resolved.value();
+        byte[] value = resolved.stored();
         if (value == null) {
             writeAbsent(resolved.position());
         } else {
-            writeValue(resolved.position(), value, 0, value.length);
+            writeStreamed(resolved.position(), value);
         }
+    }
+
+    private void writeStreamed(long position, byte[] stored) {
+        byte[] value = view == null && callerUnpacks ? stored : PackedValues.unpack(stored);
+        writeValue(position, value, 0, value.length);
     }
 
     private void writeValue(long position, byte[] bytes, int start, int length) {

@@ -10,6 +10,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import java.util.Arrays;
 import java.util.List;
@@ -37,9 +38,15 @@ class RecordScreenTest {
     void aDamagedRecordIsSkippedOrCanBeApplied() {
         RecordScreen screen = new RecordScreen(DATASET, 0);
         byte[] value = CODEC.values().fromJava(FIELDS);
+        byte[] packed = PackedValues.tryPack(CODEC.values().fromJava(Map.of("name", "tarn ".repeat(30))))
+                .orElseThrow();
         List<StreamRecord> sound = List.of(
                 record().setPut(ByteString.copyFrom(value)).build(),
                 record().setSet(CODEC.updates().fromJava(FIELDS)).build(),
+                record().setFormat(2)
+                        .setPacked(true)
+                        .setPut(ByteString.copyFrom(packed))
+                        .build(),
                 record().setDelete(true).build());
         Random random = new Random(1);
         int applied = 0;
@@ -54,7 +61,7 @@ class RecordScreenTest {
                 continue;
             }
             if (accepted.hasPut()) {
-                CODEC.values().toRecord(accepted.getPut().toByteArray());
+                CODEC.values().toRecord(PackedValues.unpack(accepted.getPut().toByteArray()));
             } else if (accepted.hasSet()) {
                 CODEC.values().toRecord(CODEC.updates().merge(value, List.of(accepted.getSet())));
             }

@@ -16,6 +16,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.delta.CheckpointRows;
@@ -43,6 +44,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -179,7 +181,7 @@ class StreamModelTest {
                 "n",
                 random.nextLong(-100, 100),
                 "text",
-                log.size() + "x".repeat(random.nextInt(40)),
+                log.size() + "x".repeat(random.nextInt(40) * (log.size() % 2 == 0 ? 1 : 9)),
                 "recent",
                 random.longs(random.nextInt(6), 0, 1L << 30).boxed().toList()));
     }
@@ -191,7 +193,11 @@ class StreamModelTest {
                 .setSchemaFingerprint(KeyHash.of(SCHEMA.getBytes(UTF_8)));
         switch (write.change()) {
             case HEARTBEAT -> record = StreamRecords.HEARTBEAT.toBuilder();
-            case PUT -> record.setPut(ByteString.copyFrom(codec.values().fromJava(write.fields())));
+            case PUT -> {
+                byte[] row = codec.values().fromJava(write.fields());
+                Optional<byte[]> packed = PackedValues.tryPack(row);
+                record.setPut(ByteString.copyFrom(packed.orElse(row))).setPacked(packed.isPresent());
+            }
             case DELETE -> record.setDelete(true).setOrder((long) write.fields().get("t"));
             case SET -> record.setSet(codec.updates().fromJava(write.fields()));
             case ADD -> record.setAdd(codec.updates().amounts(write.fields()));
