@@ -1,5 +1,6 @@
 package dev.tarn.server;
 
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -104,19 +105,32 @@ final class Checkpointer {
         return spec.getCheckpointMs() > 0 ? spec.getCheckpointMs() : DEFAULT_INTERVAL_MS;
     }
 
+    private static long retryMs(DatasetSpec spec) {
+        return Math.min(intervalMs(spec), LONGEST_RETRY_MS);
+    }
+
     private void begin(Dataset dataset) {
         DatasetView view = catalog.dataset(dataset.getId());
         Replica replica = view == null ? null : view.replica(0);
         if (replica == null || !replica.serving()) {
             return;
         }
+        // An idle partition has no recent record to tell the log's time.
+        busy.add(dataset.getId());
+        activity.when(
+                StreamMarks.append(resources.log(), dataset, 1).getFirst(),
+                mark -> begin(dataset, mark.appendTimeMs()),
+                failure -> busy.remove(dataset.getId()));
+    }
+
+    private void begin(Dataset dataset, long logMs) {
         // Leaves room for a later push of older data, and spares the checkpoint the puts that have yet to expire.
         DatasetSpec spec = dataset.getSpec();
-        long asOfMs = Math.max(0, replica.stream().state().clock().latestMs() - intervalMs(spec) / 2)
-                - Math.max(spec.getRewindMs(), spec.getTtlMs());
+        long asOfMs = Math.max(0, logMs - intervalMs(spec) / 2) - Math.max(spec.getRewindMs(), spec.getTtlMs());
         if (asOfMs > States.currentVersion(dataset).getAsOfMs()) {
-            busy.add(dataset.getId());
             new Job(dataset).run(asOfMs);
+        } else {
+            activity.after(retryMs(spec) / 4, () -> busy.remove(dataset.getId()));
         }
     }
 
@@ -209,7 +223,7 @@ final class Checkpointer {
             PushFailure.Builder failure = PushFailure.newBuilder().setMessage(cause.getMessage());
             send(Command.newBuilder()
                     .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
-            end(Math.min(intervalMs(dataset.getSpec()), LONGEST_RETRY_MS));
+            end(retryMs(dataset.getSpec()));
         }
 
         private void end(long restMs) {
