@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import dev.tarn.bench.Corpus;
 import dev.tarn.bench.FreshnessProbe;
 import dev.tarn.bench.Load;
+import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
@@ -55,7 +56,7 @@ final class Heavy implements AutoCloseable {
         return run.bed().nodes(Role.SERVER, REGION);
     }
 
-    private TarnClient connect(String region) {
+    TarnClient connect(String region) {
         return run.await("Connecting", run.newClient(region).client().connected());
     }
 
@@ -68,8 +69,7 @@ final class Heavy implements AutoCloseable {
     }
 
     CompletableFuture<List<WindowReport>> start(Workload workload) {
-        Load load = new Load(workload, target, PATIENCE);
-        return launch(load, List.of());
+        return launch(new Load(workload, target, PATIENCE));
     }
 
     /** Also measures how soon the writes are readable in every region. */
@@ -78,6 +78,27 @@ final class Heavy implements AutoCloseable {
         FreshnessProbe probe =
                 new FreshnessProbe(REGIONS.stream().map(this::connect).toList(), name);
         return launch(load, List.of(() -> probe.run(load, target)));
+    }
+
+    /** A load whose reads go through other readers. Making it takes a while, so it is launched apart. */
+    Load prepare(Workload workload, List<? extends Target.Reader> readers) {
+        return new Load(workload, new ReadBy(readers, target), PATIENCE);
+    }
+
+    private record ReadBy(List<? extends Target.Reader> readers, Target whole) implements Target {
+        @Override
+        public CompletableFuture<?> write(byte[] key, byte[] value) {
+            return whole.write(key, value);
+        }
+
+        @Override
+        public long serverCpuNanos() {
+            return whole.serverCpuNanos();
+        }
+    }
+
+    CompletableFuture<List<WindowReport>> launch(Load load) {
+        return launch(load, List.of());
     }
 
     private CompletableFuture<List<WindowReport>> launch(Load load, List<Runnable> alongside) {

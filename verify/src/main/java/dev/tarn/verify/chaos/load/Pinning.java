@@ -38,16 +38,21 @@ final class Pinning implements AutoCloseable {
 
     /** Each server starts again as on a machine of its own. The generator has its cores, and all else shares the rest. */
     void separateMachines() {
+        separateMachines(CORES_PER_SERVER);
+    }
+
+    /** The cores that smaller servers leave go to the generator. */
+    void separateMachines(int coresPerServer) {
         if (all.size() < FEWEST_CORES) {
             run.mark("With under " + FEWEST_CORES + " cores, all processes share them");
             return;
         }
-        int generatorFrom = servers.size() * CORES_PER_SERVER;
-        int restFrom = generatorFrom + all.size() / GENERATORS_SHARE;
+        int generatorFrom = servers.size() * coresPerServer;
+        int restFrom = servers.size() * CORES_PER_SERVER + all.size() / GENERATORS_SHARE;
         rest = all.subList(restFrom, all.size());
         for (LocalNode node : run.bed().nodes()) {
-            int from = servers.indexOf(node) * CORES_PER_SERVER;
-            List<Integer> cores = from < 0 ? rest : all.subList(from, from + CORES_PER_SERVER);
+            int from = servers.indexOf(node) * coresPerServer;
+            List<Integer> cores = from < 0 ? rest : all.subList(from, from + coresPerServer);
             String alone = from < 0 ? "TARN_CROWDED=" : "TARN_NODES_HERE=";
             run.bed().wrap(node, List.of("env", "TARN_CROWDED=", alone, "taskset", "-c", Cores.list(cores)));
             pin(node, cores);
