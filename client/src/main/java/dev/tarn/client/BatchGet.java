@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -8,7 +10,9 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,9 @@ final class BatchGet {
 
     private final ReadLimit limit;
     private final List<Latency> unreached = new ArrayList<>();
+
+    /** Stale answers at the version that is read, in case no neighbour has better. */
+    private final Map<Part, GetReply> setAside = new LinkedHashMap<>();
 
     private Route route;
     private VersionRead read;
@@ -112,7 +119,7 @@ final class BatchGet {
     }
 
     /** For a read that is complete. */
-    Answers finish(Router router) {
+    Answers finish(Router router, long nowMs) {
         Answers answers = read.answers;
         if (fellBack() || batch.keys.length == 0) {
             // No server's lag says for how long a newer version has been current.
@@ -120,6 +127,7 @@ final class BatchGet {
         }
         if (cache != null) {
             cache.count(read.hits);
+            route.versions.onConfirmed(read.confirmedBytes, nowMs);
             request.meters().cachedKeys.add(read.hits);
             request.meters().confirmedKeys.add(read.confirmed);
         }
@@ -159,6 +167,9 @@ final class BatchGet {
             read.startOver();
         }
         startMs = Math.min(startMs, nowMs);
+        if (!setAside.isEmpty() && settleForStale(nowMs)) {
+            return List.of();
+        }
         if (nowMs >= deadlineMs) {
             throw timeout();
         }
@@ -174,6 +185,16 @@ final class BatchGet {
             pause(nowMs);
         }
         return parts;
+    }
+
+    /** Takes the stale answers that the region can no longer improve on. Returns whether the read is then complete. */
+    private boolean settleForStale(long nowMs) {
+        for (Part part : List.copyOf(setAside.keySet())) {
+            if (!mayFindFresher(part, nowMs)) {
+                read.accept(part, requireNonNull(setAside.remove(part)));
+            }
+        }
+        return read.complete();
     }
 
     private boolean mayFallBack() {
@@ -228,6 +249,7 @@ final class BatchGet {
             sessionAhead = true;
             read.release(part);
         } else if (origin == read && reply.lagMs() > BAD_LAG_MS && mayFindFresher(part, nowMs)) {
+            setAside.put(part, reply);
             read.release(part);
         } else if (origin == read) {
             read.accept(part, reply);
@@ -353,6 +375,7 @@ final class BatchGet {
     }
 
     private void moveTo(long version, long nowMs) {
+        setAside.clear();
         read = new VersionRead(version, batch, cache, nowMs);
     }
 

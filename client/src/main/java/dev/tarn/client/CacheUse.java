@@ -7,10 +7,12 @@ import org.jspecify.annotations.Nullable;
 final class CacheUse {
     private final ReadCache cache;
     private final Batch batch;
+    private final VersionChoice versions;
     private final @Nullable View view;
     private final @Nullable CacheEntry[] entries;
 
-    CacheUse(ReadCache cache, Batch batch, @Nullable View view) {
+    CacheUse(ReadCache cache, Batch batch, @Nullable View view, VersionChoice versions) {
+        this.versions = versions;
         this.cache = cache;
         this.batch = batch;
         this.view = view;
@@ -45,6 +47,10 @@ final class CacheUse {
     }
 
     void onSent(Answers answers, int key, long freshAsOfMs) {
+        if (versions.isPutOff(answers.version)) {
+            // A session that is ahead must not evict what the client's other reads still use.
+            return;
+        }
         if (cache.answersAlone() || (answers.arrays[key] != null && isWorthHolding(answers, key))) {
             CacheEntry entry = new CacheEntry(batch.dataset.getId(), view, batch.keys[key], answers, key);
             cache.entries.put(entry.confirmed(batch.minPositions[key], freshAsOfMs), batch.hashes[key]);

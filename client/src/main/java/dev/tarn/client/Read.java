@@ -107,7 +107,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
             return 0;
         }
         if (get.read().complete()) {
-            // It has moved to a version of which the cache has every key.
+            // It has settled for a stale answer, or moved to a version of which the cache has every key.
             finish(nowMs);
             return 0;
         }
@@ -181,7 +181,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
 
     private void finish(long nowMs) {
         end(nowMs);
-        Answers answers = get.finish(reader.router);
+        Answers answers = get.finish(reader.router, nowMs);
         for (Read follower : takeFollowers(nowMs)) {
             follower.end(nowMs);
             reader.delivery.deliver(follower.request, get.route(), follower.get.batch, answers.detached());

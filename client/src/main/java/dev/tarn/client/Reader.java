@@ -150,7 +150,7 @@ final class Reader implements ReadSource {
             return;
         }
         if (get.read().complete()) {
-            delivery.deliver(request, get.route(), get.batch, get.finish(router));
+            delivery.deliver(request, get.route(), get.batch, get.finish(router, nowMs));
             return;
         }
         ReadLane lane = chooseLane(blocking);
@@ -174,7 +174,7 @@ final class Reader implements ReadSource {
                 request.options().session());
         batch.freshFromMs = freshFromMs(request.options().session(), nowMs);
         ReadCache cache = cacheFor(request);
-        CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view());
+        CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);
         return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
     }
 

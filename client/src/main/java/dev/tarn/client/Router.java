@@ -22,6 +22,7 @@ final class Router {
     private static final Comparator<Replica> BEST_FIRST = Comparator.comparingInt(Replica::bestRank);
 
     private final String region;
+    private final long seed;
     private final Loop loop;
     private final Peers peers;
     private final StateFollower follower;
@@ -30,7 +31,8 @@ final class Router {
     private volatile ClusterState state = ClusterState.getDefaultInstance();
     private volatile long freshAsOfMs = Freshness.NEVER;
 
-    Router(String region, Loop loop, Peers peers, ControlView control) {
+    Router(String region, Loop loop, Peers peers, ControlView control, long seed) {
+        this.seed = seed;
         this.loop = loop;
         follower = control.follower;
         times = control.times;
@@ -166,10 +168,13 @@ final class Router {
     private VersionChoice versions(@Nullable Route before, Dataset dataset) {
         long current = States.currentVersion(dataset).getNumber();
         if (before == null || current < States.currentVersion(before.dataset).getNumber()) {
-            return new VersionChoice(current);
+            return new VersionChoice(current, seed + dataset.getId());
         }
         VersionChoice versions = before.versions;
         versions.learn(current, loop.nowMs());
+        if (States.currentVersion(dataset).getRollback()) {
+            versions.dropSpread(loop.nowMs());
+        }
         long named = versions.named(loop.nowMs());
         if (named < current && States.version(dataset, named).isEmpty()) {
             versions.nameNewest();

@@ -58,7 +58,7 @@ public final class TarnClient implements AutoCloseable {
         this.region = region;
         control = new ControlView(cluster, region, loop, transport, lifetime, random.nextInt());
         peers = new Peers(region, loop, lanes);
-        Router router = new Router(region, loop, peers, control);
+        Router router = new Router(region, loop, peers, control, random.nextLong());
         Commands commands = new Commands(control, loop, transport, lifetime, random);
         reader = new Reader(loop, lanes, control, router, new Codings(loop, transport), lifetime, random.nextInt());
         writer = new Writer(
@@ -94,7 +94,7 @@ public final class TarnClient implements AutoCloseable {
         control.state().getDatasetsMap().keySet().stream().findAny().ifPresent(name -> {
             Function<Transport, RawDataset> over = transport -> {
                 List<Lane> lanes = List.of(Lane.of(loop, transport));
-                Router router = new Router(region, loop, new Peers(region, loop, lanes), control);
+                Router router = new Router(region, loop, new Peers(region, loop, lanes), control, 0);
                 Codings codings = new Codings(loop, transport);
                 return new RawDataset(name, new Reader(loop, lanes, control, router, codings, lifetime, 0), writer);
             };

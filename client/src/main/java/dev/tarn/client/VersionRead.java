@@ -39,6 +39,8 @@ final class VersionRead {
     /** The keys whose values servers have confirmed, unsent. */
     int confirmed;
 
+    long confirmedBytes;
+
     private final Batch batch;
     private final @Nullable CacheUse cache;
     private final PartitionGroups groups;
@@ -204,6 +206,7 @@ final class VersionRead {
             if (cache != null && reply.outcomes()[index] == Outcome.UNCHANGED) {
                 cache.onConfirmed(key, freshAsOfMs);
                 confirmed++;
+                confirmedBytes += answers.lengths[key];
             } else {
                 answers.set(key, reply, index);
                 if (cache != null) {

@@ -63,6 +63,7 @@ final class FakeCluster implements Transport {
 
     private final Map<String, FakeNode> byAddress = new LinkedHashMap<>();
     private final List<NodeConfig> configs = new ArrayList<>();
+    private int clients;
     private final StateFeed feed = new StateFeed(loop, ControlFold.EMPTY);
 
     FakeCluster() {
@@ -145,8 +146,9 @@ final class FakeCluster implements Transport {
     }
 
     TarnClient connect(Log log) {
-        return await(TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(1))
-                .connected());
+        return await(
+                TarnClient.start(new ClusterConfig("test", configs), "east", loop, this, log, new Random(++clients))
+                        .connected());
     }
 
     /** The nodes whose names contain the text. */

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.Version;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,54 @@ class VersionChoiceTest {
         assertThat(cluster.loop.nowMs() - startMs).isBetween(VersionChoice.DELAY_MS, VersionChoice.DELAY_MS + 20);
         // Only the read that was under way as the client moved on may have been made twice.
         assertThat(cluster.gets("") - calls).isBetween(2 * reads, 2 * reads + 2);
+    }
+
+    /** Each has about 50 MB of values confirmed a second. Returns when each first reads the version, in order. */
+    private List<Long> heavyClientsTake(Version.Builder version) {
+        cluster.nodes("").forEach(node -> node.values = (key, number) -> new byte[1000]);
+        List<TarnClient> clients = Stream.generate(cluster::connect).limit(8).toList();
+        Map<TarnClient, Long> tookMs = new HashMap<>();
+        long swapMs = cluster.loop.nowMs() + 1000;
+        cluster.loop.schedule(1000, () -> {
+            learn("");
+            cluster.changeDataset("d", dataset -> dataset.addVersions(version.setNumber(2)));
+        });
+        List<byte[]> keys = keys(50);
+        while (tookMs.size() < clients.size()) {
+            clients.forEach(heavy -> heavy.raw("d")
+                    .getViewsAsync(keys, ReadOptions.DEFAULT)
+                    .thenAccept(values -> {
+                        if (values.version() == 2) {
+                            tookMs.putIfAbsent(heavy, cluster.loop.nowMs() - swapMs);
+                        }
+                    }));
+            cluster.loop.runFor(1);
+        }
+        return tookMs.values().stream().sorted().toList();
+    }
+
+    @Test
+    void clientsThatHoldMuchTakeItAtDifferentMoments() {
+        List<Long> tookMs = heavyClientsTake(Version.newBuilder());
+        assertThat(tookMs).allMatch(ms -> ms >= VersionChoice.DELAY_MS && ms < 3300);
+        assertThat(tookMs.get(7) - tookMs.get(0)).isGreaterThan(1000);
+    }
+
+    @Test
+    void theyAllTakeARollbackSoon() {
+        assertThat(heavyClientsTake(Version.newBuilder().setRollback(true)))
+                .allMatch(ms -> ms < VersionChoice.DELAY_MS + 10);
+    }
+
+    @Test
+    void aSessionThatIsAheadEvictsNothingThatOtherReadsUse() {
+        learn("");
+        cluster.activate(2);
+        cluster.loop.runFor(5);
+        read(ReadOptions.in(Session.fromToken(new SessionToken(1, 2, new long[0]).encode())));
+        ReadMetrics before = client.metrics().get("d");
+        assertThat(read(ReadOptions.DEFAULT)).isEqualTo(1);
+        assertThat(client.metrics().get("d").minus(before).confirmedKeys()).isEqualTo(50);
     }
 
     @Test

@@ -21,8 +21,10 @@ public final class LoadScenarios {
             new Scenario("hot-key", "Half of all reads and writes are of one key", Overload::hotKey),
             new Scenario("hot-prefix", "One prefix is read far more than its replicas can take", Overload::hotPrefix),
             new Scenario("sick-server", "One server is paused, limps or dies, and reads stay quick", Tails::sickServer),
-            new Scenario("shift-away", "At 60% of peak a region is lost, and its sessions move", TrafficShifts::regionLost),
-            new Scenario("shift-back", "A server restarts, and a region returns, at 60% of peak", TrafficShifts::comeBack),
+            new Scenario(
+                    "shift-away", "At 60% of peak a region is lost, and its sessions move", TrafficShifts::regionLost),
+            new Scenario(
+                    "shift-back", "A server restarts, and a region returns, at 60% of peak", TrafficShifts::comeBack),
             new Scenario(
                     "log-no-fault",
                     "Pushes at full speed, then 3% packet loss, and no log node is benched",
