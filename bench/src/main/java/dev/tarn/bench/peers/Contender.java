@@ -9,7 +9,7 @@ interface Contender extends AutoCloseable {
 
     Target target();
 
-    /** One for each measured core. */
+    /** They share the measured cores evenly. */
     List<ProcessHandle> servers();
 
     /** Replaces every row at this pace, and returns once the new ones are served. */

@@ -88,6 +88,12 @@ public record Cores(List<Integer> servers, List<Integer> support, List<Integer> 
         return load.subList(load.size() > 1 ? background().size() : 0, load.size());
     }
 
+    /** One process's share of the servers' CPUs. */
+    List<Integer> ofServer(int index, int processes) {
+        int each = servers.size() / processes;
+        return servers.subList(index * each, (index + 1) * each);
+    }
+
     /** All but the servers'. */
     List<Integer> others() {
         return Stream.concat(support.stream(), load.stream()).toList();

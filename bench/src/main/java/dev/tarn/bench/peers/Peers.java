@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 /** Measures Tarn and Valkey in turns, on the same cores, with the same data and the same driver. */
 public final class Peers {
     private static final int MAX_CLIENTS_PER_SERVER = 8;
+
+    /** As much as each of Tarn's clients holds. */
+    private static final long TRACKED_BYTES = 64 << 20;
     /** A rough cost of a read, from which the search starts at a rate well under any store's peak. */
     private static final double MESSAGE_NANOS = 30_000;
 
@@ -108,11 +111,15 @@ public final class Peers {
 
     private List<Result> compare(Path valkeyServer, Path dir) throws IOException {
         List<Entry> entries = new ArrayList<>();
-        entries.add(tarn(dir.resolve("tarn")));
+        TarnContender tarn = tarn(dir.resolve("tarn"));
+        entries.add(enter(shape, tarn));
+        ValkeySetup setup = new ValkeySetup(shape.has(Shape.Trait.TRACKING) ? TRACKED_BYTES : 0, tarn.certificate());
         entries.add(
-                shape.has(Shape.Trait.AGAINST_ITSELF) ? tarn(dir.resolve("twin")) : valkey(shape, valkeyServer, dir));
+                shape.has(Shape.Trait.AGAINST_ITSELF)
+                        ? enter(shape, tarn(dir.resolve("twin")))
+                        : valkey(shape, setup, valkeyServer, dir));
         if (shape.has(Shape.Trait.SCORES)) {
-            entries.add(valkey(shape.embeddingsAlone(), valkeyServer, dir));
+            entries.add(valkey(shape.embeddingsAlone(), setup, valkeyServer, dir));
         }
         // The collector, the writers and the pusher keep off the readers' cores.
         Cores.pinThisProcess(cores.background());
@@ -126,7 +133,7 @@ public final class Peers {
     }
 
     private List<String> runAt(List<Long> rates, Path dir) throws IOException {
-        Entry tarn = tarn(dir.resolve("tarn"));
+        Entry tarn = enter(shape, tarn(dir.resolve("tarn")));
         Cores.pinThisProcess(cores.background());
         tarn.search.warmUp();
         return rates.stream()
@@ -135,16 +142,17 @@ public final class Peers {
                 .toList();
     }
 
-    private Entry tarn(Path dir) throws IOException {
+    private TarnContender tarn(Path dir) throws IOException {
         Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-peers-");
         stores.register(() -> MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE));
-        Contender tarn = new TarnContender(shape, shape.workload(seed), cores, clients(), dir, inMemory);
+        TarnContender tarn = new TarnContender(shape, shape.workload(seed), cores, clients(), dir, inMemory);
         stores.register(tarn::close);
-        return enter(shape, tarn);
+        return tarn;
     }
 
-    private Entry valkey(Shape layout, Path server, Path dir) throws IOException {
-        ValkeyTarget valkey = new ValkeyTarget(clients(), new Corpus(layout.workload(seed)), layout.valueBytes());
+    private Entry valkey(Shape layout, ValkeySetup setup, Path server, Path dir) throws IOException {
+        ValkeyTarget valkey =
+                new ValkeyTarget(clients(), new Corpus(layout.workload(seed)), layout.valueBytes(), setup);
         stores.register(valkey::close);
         valkey.start(server, cores.servers(), dir);
         valkey.reload(Double.POSITIVE_INFINITY);

@@ -12,15 +12,17 @@ import dev.tarn.log.KafkaLog;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.security.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Three regions, of which the first has the servers that are measured, each alone on a core. The others have one. */
+/** Three regions, of which the first has the servers that are measured, each on cores of its own. The others have one. */
 final class PinnedCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
 
@@ -28,17 +30,37 @@ final class PinnedCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<LocalNode> measured;
 
-    PinnedCluster(Path dir, Cores cores) {
+    PinnedCluster(Path dir, Cores cores) throws IOException {
+        this(dir, cores, cores.servers().size(), false);
+    }
+
+    PinnedCluster(Path dir, Cores cores, int servers, boolean secure) throws IOException {
         this.cores = cores;
-        cluster = LocalCluster.create(dir, Layout.onFreePorts(cores.servers().size()), PinnedCluster::withoutSpares);
+        cluster = LocalCluster.create(
+                dir,
+                Layout.onFreePorts(servers),
+                full -> secure ? withoutSpares(full).securedBy(dir.resolve("security")) : withoutSpares(full));
         cluster.tieToThisProcess();
+        if (secure) {
+            issueCertificates();
+        }
         measured = cluster.nodes(PinnedCluster::isMeasured);
         cluster.nodes().forEach(node -> node.setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.others()))));
-        for (int i = 0; i < measured.size(); i++) {
-            measured.get(i)
-                    .setOptions(
-                            NodeOptions.DEFAULT.pinnedTo("" + cores.servers().get(i)));
+        for (int i = 0; i < servers; i++) {
+            measured.get(i).setOptions(NodeOptions.DEFAULT.pinnedTo(Cores.list(cores.ofServer(i, servers))));
         }
+    }
+
+    private void issueCertificates() throws IOException {
+        try {
+            new Authority(cluster.config()).init();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Can't make the certificates", e);
+        }
+    }
+
+    ClusterConfig config() {
+        return cluster.config();
     }
 
     /** Call before the start. The other nodes stand for other machines, and so keep off the measured servers' disk. */

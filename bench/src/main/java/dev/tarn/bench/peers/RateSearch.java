@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the highest rate that holds, one trial at a time, so that two stores can take turns. It warms the store up,
- * comes near with short trials, and ends with whole ones, which alone count. A rate has failed once it has failed twice;
- * a void trial is no failure, unless they keep coming.
+ * comes near with short trials, and ends with whole ones, which alone count. A rate has failed once it has failed twice,
+ * or has plainly overloaded the store; a void trial is no failure, unless they keep coming.
  */
 final class RateSearch {
     private static final double PRECISION = 1.06;
@@ -88,8 +88,8 @@ final class RateSearch {
             best = length == Length.WHOLE ? trial : null;
             chooseRate();
         } else {
-            failures += trial.isVoid() ? 0 : 1;
-            if (++tries == VOIDS || failures == FAILURES) {
+            failures += trial.isVoid() ? 0 : trial.isOverloaded() ? FAILURES : 1;
+            if (++tries == VOIDS || failures >= FAILURES) {
                 lowestFailed = rate;
                 limitedByVoids = failures == 0;
                 chooseRate();

@@ -14,8 +14,11 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
             mainJob("main-job", Trait.RELOADS),
             mainJob("main-job-defaults", Trait.RELOADS, Trait.CLIENT_DEFAULTS),
             mainJob("main-job-defaults-zipf0.8", Trait.RELOADS, Trait.CLIENT_DEFAULTS, Trait.LESS_SKEW),
+            mainJob("main-job-tracking", Trait.RELOADS, Trait.CLIENT_DEFAULTS, Trait.TRACKING),
+            mainJob("main-job-tls", Trait.RELOADS, Trait.TLS),
             new Shape("100x256B", 1, 100, 256, 2_000_000, Set.of()),
             new Shape("100x1KB", 1, 100, 1024, 1_000_000, Set.of()),
+            new Shape("4-cores-100x1KB", 4, 100, 1024, 1_000_000, Set.of(Trait.ONE_PROCESS)),
             new Shape("cluster-100x1KB", 12, 100, 1024, 1_000_000, Set.of()),
             new Shape("1x1KB", 1, 1, 1024, 1_000_000, Set.of()),
             new Shape("10x15KB", 1, 10, 15 * 1024, 100_000, Set.of()),
@@ -37,6 +40,11 @@ public record Shape(String name, int servers, int batchKeys, int valueBytes, int
         RELOADS,
         /** Tarn's client keeps hot values, and servers confirm them. Otherwise every value is sent. */
         CLIENT_DEFAULTS,
+        /** Valkey's clients keep hot values too, and answer from them until a server invalidates them. */
+        TRACKING,
+        TLS,
+        /** One Tarn server has all the cores. */
+        ONE_PROCESS,
         /** Zipf 0.8 in place of 0.99. */
         LESS_SKEW,
         /** Tarn's servers score an embedding in each value, while Valkey's return the values. */

@@ -6,9 +6,12 @@ import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.Workload;
+import dev.tarn.local.LocalNode;
+import dev.tarn.protocol.config.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tarn with three regions of log, read through the Java client. */
 final class TarnContender implements Contender {
@@ -25,7 +28,8 @@ final class TarnContender implements Contender {
             throws IOException {
         TarnTarget.holdValues(shape.has(Shape.Trait.CLIENT_DEFAULTS));
         corpus = new Corpus(workload);
-        cluster = new PinnedCluster(dir, cores);
+        cluster = new PinnedCluster(
+                dir, cores, shape.has(Shape.Trait.ONE_PROCESS) ? 1 : shape.servers(), shape.has(Shape.Trait.TLS));
         cluster.keepOthersIn(inMemory);
         tarn = cluster.startWithClients(clients);
         if (shape.has(Shape.Trait.SCORES)) {
@@ -38,7 +42,18 @@ final class TarnContender implements Contender {
             }
             target = tarn;
         }
-        cluster.makeWayForLoad();
+        if (shape.has(Shape.Trait.RELOADS)) {
+            // A swap needs the other regions.
+            cluster.makeWayForLoad();
+        } else {
+            cluster.readyForReads();
+        }
+    }
+
+    /** A server's, if the cluster has TLS. */
+    @Nullable
+    SecurityConfig certificate() {
+        return cluster.config().asNode(cluster.measured().getFirst().name()).security();
     }
 
     @Override
@@ -76,6 +91,7 @@ final class TarnContender implements Contender {
     @Override
     public long keysReadElsewhere() {
         return (long) cluster.remoteServers().stream()
+                .filter(LocalNode::isUp)
                 .mapToDouble(node -> Meters.sum(node, "tarn_read_keys_total"))
                 .sum();
     }

@@ -28,6 +28,11 @@ record Trial(List<WindowReport> windows, double stolen, double supportCores, boo
                 && windows.stream().allMatch(window -> window.failedReads() + window.failedWrites() == 0);
     }
 
+    /** Whether most reads of every window were late, which no hiccup explains. */
+    boolean isOverloaded() {
+        return windows.stream().allMatch(window -> window.p50Ms() >= P99_LIMIT_MS);
+    }
+
     /** Whether its failure says nothing about the store, as the host or the generator was to blame. */
     boolean isVoid() {
         return !held() && (stolen > MOST_STOLEN || worst().lateP99Ms() >= P99_LIMIT_MS / 2);

@@ -84,7 +84,7 @@ final class Trials {
 
     private void takeCores() {
         for (int i = 0; i < store.servers().size(); i++) {
-            Cores.pin(store.servers().get(i), List.of(cores.servers().get(i)));
+            Cores.pin(store.servers().get(i), cores.ofServer(i, store.servers().size()));
         }
     }
 

@@ -1,15 +1,20 @@
 package dev.tarn.bench.peers;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pipelined connection that knows MGET, MSET and WAIT alone. It stands in for a general client, whose cost per value would
@@ -32,6 +38,9 @@ final class ValkeyConnection extends ByteToMessageDecoder {
     /** Valkey writes this much to a client in one turn. Asked for more, it piles replies up, and collapses under load. */
     private static final int MAX_AWAITED_BYTES = 64 << 10;
 
+    private static final String START_TRACKING = "HELLO 3\r\nCLIENT TRACKING ON\r\n";
+    private static final String INVALIDATION = ">2\r\n$10\r\ninvalidate\r\n*1\r\n";
+
     private static final short CRLF = '\r' << 8 | '\n';
 
     private final Queue<Command> outbox = new ConcurrentLinkedQueue<>();
@@ -40,21 +49,38 @@ final class ValkeyConnection extends ByteToMessageDecoder {
     private final AtomicInteger unanswered = new AtomicInteger();
     private final Channel channel;
     private final int valueBytes;
+    private final @Nullable TrackedValues tracked;
+    private boolean greeting;
     private long awaitedBytes;
     private int valuesRead;
 
     private record Command(byte[] name, List<byte[]> arguments, byte[][] values, CompletableFuture<byte[][]> reply) {}
 
-    ValkeyConnection(EventLoop loop, int port, int valueBytes) {
+    ValkeyConnection(
+            EventLoop loop, int port, int valueBytes, @Nullable SslContext tls, @Nullable TrackedValues tracked) {
         this.valueBytes = valueBytes;
+        this.tracked = tracked;
+        greeting = tracked != null;
+        InetAddress host = InetAddress.getLoopbackAddress();
         channel = new Bootstrap()
                 .group(loop)
                 .channel(Sockets.clientChannel())
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
-                .handler(this)
-                .connect(InetAddress.getLoopbackAddress(), port)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        if (tls != null) {
+                            opened.pipeline().addLast(tls.newHandler(opened.alloc(), host.getHostAddress(), port));
+                        }
+                        opened.pipeline().addLast(ValkeyConnection.this);
+                    }
+                })
+                .connect(host, port)
                 .syncUninterruptibly()
                 .channel();
+        if (tracked != null) {
+            channel.writeAndFlush(Unpooled.copiedBuffer(START_TRACKING, StandardCharsets.US_ASCII));
+        }
     }
 
     CompletableFuture<byte[][]> mget(List<byte[]> keys) {
@@ -135,7 +161,7 @@ final class ValkeyConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws IOException {
-        while (readElement(in)) {
+        while (skipNotices(in) && readElement(in)) {
             Command command = awaited.element();
             if (valuesRead == command.values().length) {
                 valuesRead = 0;
@@ -144,6 +170,37 @@ final class ValkeyConnection extends ByteToMessageDecoder {
                 awaited.remove().reply().complete(command.values());
             }
         }
+    }
+
+    /** Takes the reply to the greeting, and invalidations, which come between replies. False if one lacks bytes. */
+    private boolean skipNotices(ByteBuf in) {
+        while (in.isReadable() && (greeting || in.getByte(in.readerIndex()) == '>')) {
+            int start = Math.min(in.writerIndex(), in.readerIndex() + (greeting ? 0 : INVALIDATION.length()));
+            int end = in.indexOf(start, in.writerIndex(), (byte) '\n') + 1;
+            if (end == 0) {
+                return false;
+            }
+            if (greeting) {
+                greeting = in.getByte(start) != '+';
+                in.readerIndex(end);
+                continue;
+            }
+            int length = numberAt(in, start, end - 1);
+            if (in.writerIndex() < end + length + 2) {
+                return false;
+            }
+            requireNonNull(tracked).invalidate(ByteBufUtil.getBytes(in, end, length));
+            in.readerIndex(end + length + 2);
+        }
+        return true;
+    }
+
+    private static int numberAt(ByteBuf in, int lineStart, int lineEnd) {
+        int number = 0;
+        for (int digit = lineStart + 1; digit < lineEnd - 1; digit++) {
+            number = number * 10 + in.getByte(digit) - '0';
+        }
+        return number;
     }
 
     /** Reads a status, an array's header or one value, if it is there whole. */
@@ -157,17 +214,19 @@ final class ValkeyConnection extends ByteToMessageDecoder {
         int end = lineEnd + 1;
         if (type == '-') {
             throw new IOException("Valkey said: " + in.toString(start, lineEnd - start, StandardCharsets.UTF_8));
-        } else if (type == '$' && in.getByte(start + 1) == '-') {
+        } else if (type == '_' || (type == '$' && in.getByte(start + 1) == '-')) {
             valuesRead++;
         } else if (type == '$') {
-            int length = 0;
-            for (int digit = start + 1; digit < lineEnd - 1; digit++) {
-                length = length * 10 + in.getByte(digit) - '0';
-            }
+            int length = numberAt(in, start, lineEnd);
             if (in.writerIndex() < end + length + 2) {
                 return false;
             }
-            awaited.element().values()[valuesRead++] = ByteBufUtil.getBytes(in, end, length);
+            byte[] value = ByteBufUtil.getBytes(in, end, length);
+            if (tracked != null) {
+                // Here, so that it stays in order with the invalidations.
+                tracked.put(awaited.element().arguments().get(valuesRead), value);
+            }
+            awaited.element().values()[valuesRead++] = value;
             end += length + 2;
         }
         in.readerIndex(end);

@@ -10,7 +10,7 @@ public final class ValkeyLoad {
 
     /** The CPU time that one empty instance, without persistence, uses for the pipelined MSETs. */
     public static long cpuNanos(Path server, Corpus corpus, Path dir) throws IOException {
-        try (ValkeyTarget target = new ValkeyTarget(0, corpus, 0)) {
+        try (ValkeyTarget target = new ValkeyTarget(0, corpus, 0, ValkeySetup.PLAIN)) {
             target.start(server, Cores.allowed().reversed().subList(0, 1), dir);
             long before = target.serverCpuNanos();
             target.reload(Double.POSITIVE_INFINITY);

@@ -14,6 +14,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tuned Valkey: one instance per core, sharded by the client, with as many copies of a shard as Tarn keeps. That is its
@@ -36,16 +38,6 @@ import java.util.stream.Stream;
 final class ValkeyTarget implements Target, Contender {
     static final int COPIES = 3;
 
-    private static final String SETTINGS = """
-            bind 127.0.0.1
-            save ""
-            prefetch-batch-max-size 128
-            min-string-size-avoid-copy-reply 8192
-            disable-thp no
-            repl-diskless-sync-delay 0
-            repl-diskless-load swapdb
-            client-output-buffer-limit replica 0 0 0
-            """;
     private static final String ALLOCATOR = "thp:always,metadata_thp:always,dirty_decay_ms:-1,muzzy_decay_ms:-1";
     private static final int LOAD_PIPELINE = 32;
     private static final int KEYS_PER_MSET = 100;
@@ -57,9 +49,11 @@ final class ValkeyTarget implements Target, Contender {
     private final int readers;
     private final Corpus corpus;
     private final int valueBytes;
+    private final ValkeySetup setup;
     private final Thread killer = new Thread(() -> processes.forEach(Process::destroyForcibly));
 
-    ValkeyTarget(int readers, Corpus corpus, int valueBytes) {
+    ValkeyTarget(int readers, Corpus corpus, int valueBytes, ValkeySetup setup) {
+        this.setup = setup;
         this.corpus = corpus;
         this.valueBytes = valueBytes;
         loops = Sockets.eventLoops("valkey-client", readers + 1);
@@ -71,9 +65,8 @@ final class ValkeyTarget implements Target, Contender {
         for (int cpu : cpus) {
             int port = freePort();
             int copy = ports.size() % COPIES;
-            String source = copy == 0 ? "" : "\nreplicaof 127.0.0.1 " + ports.get(ports.size() - copy);
-            Path settings =
-                    Files.writeString(dir.resolve("valkey-" + port + ".conf"), SETTINGS + "port " + port + source);
+            String source = copy == 0 ? "" : "replicaof 127.0.0.1 " + ports.get(ports.size() - copy);
+            Path settings = Files.writeString(dir.resolve("valkey-" + port + ".conf"), setup.settings(port) + source);
             Path log = dir.resolve("valkey-" + port + ".log");
             ProcessBuilder builder = new ProcessBuilder("taskset", "-c", "" + cpu, "" + server, "" + settings)
                     .directory(dir.toFile())
@@ -96,7 +89,7 @@ final class ValkeyTarget implements Target, Contender {
 
     @Override
     public String name() {
-        return "Valkey";
+        return setup.cacheBytes() > 0 ? "cached" : "Valkey";
     }
 
     @Override
@@ -188,12 +181,15 @@ final class ValkeyTarget implements Target, Contender {
         /** The copies of each, the primary first. */
         private final List<List<ValkeyConnection>> shards;
 
+        private final @Nullable TrackedValues tracked;
         private int turn;
 
         Client(EventLoop loop) {
+            tracked = setup.cacheBytes() > 0 ? new TrackedValues(setup.cacheBytes()) : null;
+            SslContext tls = setup.clientTls();
             shards = Lists.partition(
                     ports.stream()
-                            .map(port -> new ValkeyConnection(loop, port, valueBytes))
+                            .map(port -> new ValkeyConnection(loop, port, valueBytes, tls, tracked))
                             .toList(),
                     COPIES);
         }
@@ -212,8 +208,12 @@ final class ValkeyTarget implements Target, Contender {
         @Override
         public CompletableFuture<Answer> read(List<byte[]> keys) {
             turn = (turn + 1) % COPIES;
-            CompletableFuture<byte[][]> values = shards.size() == 1 ? copyOf(0).mget(keys) : scatter(keys);
+            CompletableFuture<byte[][]> values = tracked == null ? fetch(keys) : tracked.read(keys, this::fetch);
             return values.thenApply(found -> new Answer(Arrays.asList(found), 1, 0));
+        }
+
+        private CompletableFuture<byte[][]> fetch(List<byte[]> keys) {
+            return shards.size() == 1 ? copyOf(0).mget(keys) : scatter(keys);
         }
 
         private CompletableFuture<byte[][]> scatter(List<byte[]> keys) {
