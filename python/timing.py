@@ -30,6 +30,7 @@ import tarn
 ROWS, WIDTH = 20_000, 128
 FEAST_ROWS, FEATURES = 1_000, 10
 WARM_UP_S, MEASURE_S, TURN_S = 1.5, 1.5, 0.05
+COMPILING_S = 20
 NAMES = [f"timing.items{n}" for n in range(3)]
 FIELDS = {"id": "long", "embedding": {"type": "array", "items": "float"}}
 SCHEMA = {"type": "record", "name": "Item", "fields": [{"name": n, "type": t} for n, t in FIELDS.items()]}
@@ -125,7 +126,12 @@ def vector_cases(url: str, gateway: Any, valkey: Any, stack: ExitStack) -> Itera
     def redis_records(keys: list[int]) -> Any:
         return [json.loads(row)["embedding"] for row in gateway.mget([f"{NAMES[0]}:{key}" for key in keys])]
 
-    for count in (1, 10, 500, 5_000):
+    # A gateway's compiler needs tens of thousands of calls.
+    end = time.monotonic() + COMPILING_S
+    while time.monotonic() < end:
+        arrays(random.integers(0, ROWS, 3).tolist())
+
+    for count in (1, 500, 5_000):
         contenders: dict[str, Fetch] = {
             "Valkey, packed": lambda keys: packed(valkey, NAMES[:1], keys),
             "get_arrays": arrays,

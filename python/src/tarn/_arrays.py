@@ -1,5 +1,6 @@
-"""Arrow replies, and their columns as NumPy arrays. Only this module needs pyarrow and NumPy."""
+"""Arrow replies, and their columns as NumPy arrays. Only these need pyarrow and NumPy."""
 
+import struct
 from typing import Any
 
 try:
@@ -8,25 +9,41 @@ try:
 except ImportError as missing:
     raise ImportError("Arrays need pyarrow and NumPy: install tarn-client[arrays]") from missing
 
+from ._numbers import NotPlainError, read_streams
+
 _FOUND = "tarn.found"
 
 
-def read_tables(content: bytes) -> list[Any]:
-    """One for each of the streams that follow one another."""
+def read_tables(content: bytes) -> list[dict[str, Any]]:
+    """A document with a `table` for each of the streams that follow one another."""
     source = pa.BufferReader(content)
-    tables = []
+    replies = []
     while source.tell() < len(content):
-        tables.append(pa.ipc.open_stream(source).read_all())
-    return tables
+        try:
+            table = pa.ipc.open_stream(source).read_all()
+        except OSError as error:
+            raise ValueError("The stream is cut short") from error
+        about = {name.decode(): text.decode() for name, text in table.schema.metadata.items()}
+        replies.append(_reply(about, table=table))
+    return replies
 
 
-def found(table: Any) -> Any:
-    return table.column(_FOUND).chunk(0).to_numpy(zero_copy_only=False)
+def read_arrays(content: bytes) -> list[dict[str, Any]]:
+    """The same, with `arrays` and `found`."""
+    try:
+        return [_reply(about, arrays=arrays, found=found) for about, arrays, found in read_streams(content)]
+    except (NotPlainError, LookupError, struct.error):
+        return [{**reply, **_convert(reply["table"])} for reply in read_tables(content)]
 
 
-def arrays(table: Any, present: Any) -> dict[str, Any]:
+def _reply(about: dict[str, str], **members: Any) -> dict[str, Any]:
+    return {"version": int(about["version"]), "lag_ms": int(about["lag_ms"]), "session": about["session"], **members}
+
+
+def _convert(table: Any) -> dict[str, Any]:
+    found = table.column(_FOUND).chunk(0).to_numpy(zero_copy_only=False)
     columns = zip(table.schema.names, table.columns, strict=True)
-    return {name: _to_numpy(column.chunk(0), present) for name, column in columns if name != _FOUND}
+    return {"found": found, "arrays": {name: _to_numpy(one.chunk(0), found) for name, one in columns if name != _FOUND}}
 
 
 def _to_numpy(column: Any, present: Any) -> Any:

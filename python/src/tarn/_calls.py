@@ -27,20 +27,20 @@ _SESSIONLESS = {"define": "dataset", "drop": "deleted", "cut": "cut"}
 
 @dataclass(frozen=True)
 class Call(Generic[T]):
-    """One request on one dataset. An Arrow answer comes to `parse` as a document with a `table`."""
+    """One request on one dataset. If it asks for Arrow, `read_arrow` makes documents of the answer."""
 
     dataset: str
     action: str
     body: Document
     parse: Callable[[Document], T]
-    accept: str = JSON
+    read_arrow: Callable[[bytes], list[Document]] | None = None
 
     @property
     def takes_session(self) -> bool:
         return self.action not in _SESSIONLESS
 
     def then(self, change: Callable[[T], Any]) -> "Call[Any]":
-        return Call(self.dataset, self.action, self.body, lambda reply: change(self.parse(reply)), self.accept)
+        return Call(self.dataset, self.action, self.body, lambda reply: change(self.parse(reply)), self.read_arrow)
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,8 @@ class Request:
 
     def message(self) -> Message:
         first = self.calls[0]
-        return Message(_ON_THE_DATASET.get(first.action, "POST"), self._path(), first.accept, self._content())
+        accept = ARROW if first.read_arrow else JSON
+        return Message(_ON_THE_DATASET.get(first.action, "POST"), self._path(), accept, self._content())
 
     def _path(self) -> str:
         first = self.calls[0]
@@ -72,10 +73,8 @@ class Request:
 
     def replies(self, content: bytes) -> list[Document]:
         """One for each call. Raises ValueError, KeyError or TypeError if it isn't a gateway's answer."""
-        if self.calls[0].accept == ARROW:
-            from ._arrays import read_tables
-
-            replies = [_describe(table) for table in read_tables(content)]
+        if read_arrow := self.calls[0].read_arrow:
+            replies = read_arrow(content)
         else:
             document = json.loads(content)
             replies = document["results"] if len(self.calls) > 1 else [document]
@@ -104,17 +103,19 @@ class Calls(Generic[V]):
 
     def get_arrays(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Arrays]:
         """A NumPy array for each field, with a row for each key. It needs pyarrow and NumPy."""
-        from ._arrays import arrays, found
+        from ._arrays import read_arrays
 
         def parse(reply: Document) -> Arrays:
-            present = found(reply["table"])
-            return Arrays(arrays(reply["table"], present), present, reply["version"], reply["lag_ms"])
+            return Arrays(reply["arrays"], reply["found"], reply["version"], reply["lag_ms"])
 
-        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), parse, ARROW)
+        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), parse, read_arrays)
 
     def get_table(self, keys: Iterable[Key], fields: Sequence[str] | None = None) -> Call[Any]:
         """A pyarrow Table with a row for each key. Its schema's metadata has the version and the lag."""
-        return Call(self.name, "get", self._read(keys, fields=to_json(fields)), lambda reply: reply["table"], ARROW)
+        from ._arrays import read_tables
+
+        body = self._read(keys, fields=to_json(fields))
+        return Call(self.name, "get", body, lambda reply: reply["table"], read_tables)
 
     def score(
         self, keys: Iterable[Key], field: str, query: Iterable[float], metric: Metric = "dot"
@@ -238,12 +239,6 @@ def _listed(keys: Any) -> list[Any]:
 
 def _batch(reply: Document, member: str, decode: Callable[[Any], T]) -> Batch[T]:
     return Batch([None if item is None else decode(item) for item in reply[member]], reply["version"], reply["lag_ms"])
-
-
-def _describe(table: Any) -> Document:
-    about = table.schema.metadata
-    session = about[b"session"].decode()
-    return {"table": table, "version": int(about[b"version"]), "lag_ms": int(about[b"lag_ms"]), "session": session}
 
 
 def _without_none(**members: Any) -> Document:

@@ -70,10 +70,7 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     }
 
     @Override
-    public long id(String dataset) {
-        return client.admin()
-                .state()
-                .getDatasetsOrDefault(dataset, Dataset.getDefaultInstance())
-                .getId();
+    public Dataset known(String dataset) {
+        return client.admin().state().getDatasetsOrDefault(dataset, Dataset.getDefaultInstance());
     }
 }

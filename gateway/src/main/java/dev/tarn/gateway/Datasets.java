@@ -4,6 +4,7 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -20,6 +21,6 @@ interface Datasets {
     /** Fails with OUTCOME_UNKNOWN if some write may have been saved, and with another code if none was. */
     CompletableFuture<Void> write(String dataset, Function<DatasetCodec, List<Write>> writes, Session session);
 
-    /** The id of the dataset that is known to have this name now, or 0. */
-    long id(String dataset);
+    /** The dataset that is known to have this name now, or else the default instance. */
+    Dataset known(String dataset);
 }

@@ -2,10 +2,12 @@ package dev.tarn.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.arrow.ArrowStream;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -16,19 +18,25 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a get, as HTTP sends it and the command line prints it. {@link Json#write} gives its bytes. */
 public final class GetDocument implements Json.Content {
     private final ReadResult<byte[]> result;
     private final @Nullable List<String> fields;
+    /** Whether the servers gave whole values, rather than just those fields. */
+    private final boolean whole;
+
     private final ReadOptions options;
 
-    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, ReadOptions options) {
+    private GetDocument(ReadResult<byte[]> result, @Nullable List<String> fields, boolean whole, ReadOptions options) {
         this.result = result;
         this.fields = fields;
+        this.whole = whole;
         this.options = options;
     }
 
@@ -58,13 +66,33 @@ public final class GetDocument implements Json.Content {
             Function<KeyCodec, List<byte[]>> keys,
             @Nullable List<String> fields,
             ReadOptions options) {
-        return datasets.read(dataset, keys, fields == null ? null : new View.Fields(fields), options)
-                .thenApply(result -> new GetDocument(result, fields, options));
+        boolean whole = fields == null || areAll(fields, datasets.known(dataset));
+        return datasets.read(dataset, keys, whole ? null : new View.Fields(fields), options)
+                .thenApply(result -> new GetDocument(result, fields, whole, options));
+    }
+
+    /** Whole values cost a server less than a projection does, and the gateway may hold them already. */
+    private static boolean areAll(List<String> fields, Dataset dataset) {
+        if (dataset.getSchemasCount() == 0) {
+            return false;
+        }
+        List<Schema.Field> all =
+                DatasetCodec.of(dataset).schemas().newestValue().getFields();
+        return all.size() == fields.size()
+                && Set.copyOf(fields).equals(Set.copyOf(Lists.transform(all, Schema.Field::name)));
+    }
+
+    /** The dataset may have got another field since whole values were asked for. */
+    private ValueReader reader() {
+        ValueReader reader = reader(result, fields);
+        return whole && fields != null
+                ? DatasetCodec.of(result.dataset()).values().reader(reader.schema())
+                : reader;
     }
 
     @Override
     public void writeTo(JsonGenerator json) throws IOException {
-        ValueReader reader = reader(result, fields);
+        ValueReader reader = reader();
         start(result, options, json);
         json.writeArrayFieldStart("values");
         for (byte[] value : result.values()) {
@@ -82,8 +110,7 @@ public final class GetDocument implements Json.Content {
         DatasetCodec codec = DatasetCodec.of(result.dataset());
         ArrowStream stream = codec.isBytes()
                 ? ArrowStream.ofBytes(result.values(), maxBytes)
-                : ArrowStream.ofRecords(
-                        result.values(), codec.schemas().currentId() == 0 ? null : reader(result, fields), maxBytes);
+                : ArrowStream.ofRecords(result.values(), codec.schemas().currentId() == 0 ? null : reader(), maxBytes);
         stream.writeTo(
                 out,
                 ImmutableMap.of(

@@ -62,6 +62,7 @@ final class Listeners implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
+                        Sockets.preferCubic(channel);
                         if (tls != null) {
                             tls.acceptAnyone(channel);
                         }

@@ -4,6 +4,7 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -39,7 +40,7 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     }
 
     @Override
-    public long id(String dataset) {
-        return datasets.id(dataset);
+    public Dataset known(String dataset) {
+        return datasets.known(dataset);
     }
 }

@@ -6,6 +6,7 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
 import dev.tarn.client.Write;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
@@ -31,8 +32,8 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
     }
 
     @Override
-    public long id(String dataset) {
-        return datasets.id(dataset);
+    public Dataset known(String dataset) {
+        return datasets.known(dataset);
     }
 
     private CompletableFuture<Void> require(Right right, String dataset) {

@@ -29,7 +29,7 @@ final class RedisSessions {
 
     /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
     Session get(String dataset) {
-        long id = datasets.id(dataset);
+        long id = datasets.known(dataset).getId();
         Entry entry = entries.get(dataset);
         if (entry != null && entry.datasetId() == id) {
             return entry.session();
@@ -42,8 +42,8 @@ final class RedisSessions {
     private void put(String dataset, Session session) {
         Inputs.checkName(dataset);
         if (entries.size() > PRUNE_ABOVE) {
-            entries.keySet().removeIf(name -> datasets.id(name) == 0);
+            entries.keySet().removeIf(name -> datasets.known(name).getId() == 0);
         }
-        entries.put(dataset, new Entry(session, datasets.id(dataset)));
+        entries.put(dataset, new Entry(session, datasets.known(dataset).getId()));
     }
 }

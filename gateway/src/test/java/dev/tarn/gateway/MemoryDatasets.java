@@ -107,16 +107,16 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     @Override
     public CompletableFuture<String> cut(String name) {
-        return CompletableFuture.completedFuture("cut1-" + id(name));
+        return CompletableFuture.completedFuture("cut1-" + known(name).getId());
     }
 
     @Override
-    public long id(String name) {
-        return datasets.getOrDefault(name, Dataset.getDefaultInstance()).getId();
+    public Dataset known(String name) {
+        return datasets.getOrDefault(name, Dataset.getDefaultInstance());
     }
 
     private DatasetCodec codec(String name) {
-        if (failure != null || id(name) == 0) {
+        if (failure != null || known(name).getId() == 0) {
             throw new TarnException(failure != null ? failure : ErrorCode.NOT_FOUND, "No luck with " + name);
         }
         return DatasetCodec.of(datasets.get(name));

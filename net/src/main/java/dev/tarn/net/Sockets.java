@@ -48,7 +48,7 @@ public final class Sockets {
      * BBR paces a connection's packets with timers, which holds large replies back and costs the sender's core. Where the
      * system doesn't allow Cubic, its own choice stays.
      */
-    static void preferCubic(Channel channel) {
+    public static void preferCubic(Channel channel) {
         if (channel instanceof EpollSocketChannel) {
             try {
                 channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));

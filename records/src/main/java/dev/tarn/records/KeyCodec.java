@@ -83,6 +83,11 @@ public final class KeyCodec {
 
     /** From a scalar, or an array for a composite key. For a dataset of bytes: text, or {@code {"base64": "..."}}. */
     public byte[] fromJson(JsonNode key) {
+        if ((key.isInt() || key.isLong())
+                && columns.size() == 1
+                && Kind.of(type(0)).isInteger()) {
+            return Long.toString(key.longValue()).getBytes(UTF_8);
+        }
         return fromJava(key.isArray() ? ImmutableList.copyOf(key) : key);
     }
 

@@ -45,12 +45,13 @@ public final class ArrowStream {
 
     /** A dataset of bytes has the one field, named "value". */
     public static ArrowStream ofBytes(List<byte @Nullable []> values, long maxBytes) {
-        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes);
+        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes, values);
         Layouts.Bytes column = new Columns(allocator).binary("value");
         for (byte[] value : values) {
             if (value == null) {
                 column.addNull();
             } else {
+                allocator.begin(value);
                 column.add(value);
             }
         }
@@ -60,7 +61,7 @@ public final class ArrowStream {
     /** The reader is null if the dataset has no schema yet, and so no rows */
     public static ArrowStream ofRecords(List<byte @Nullable []> values, @Nullable ValueReader reader, long maxBytes)
             throws IOException {
-        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes);
+        Buffer.Allocator allocator = new Buffer.Allocator(maxBytes, values);
         if (reader == null) {
             return new ArrowStream(List.of(), values, allocator);
         }
@@ -70,6 +71,7 @@ public final class ArrowStream {
             if (value == null) {
                 records.addNull();
             } else {
+                allocator.begin(value);
                 ByteBuffer avro = reader.toAvro(value);
                 in = DecoderFactory.get()
                         .binaryDecoder(avro.array(), avro.arrayOffset() + avro.position(), avro.remaining(), in);

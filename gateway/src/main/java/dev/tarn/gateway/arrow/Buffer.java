@@ -5,17 +5,36 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.apache.avro.io.Decoder;
+import org.jspecify.annotations.Nullable;
 
 /** One of a column's buffers: little-endian numbers, bytes or bits. */
 final class Buffer {
     /** Makes the buffers of one batch, and bounds them together. A null takes a byte in Avro, and up to 32 here. */
     static final class Allocator {
         private final long maxBytes;
+        private final long inputBytes;
         private long bytes;
+        private long inputTaken;
 
-        Allocator(long maxBytes) {
+        Allocator(long maxBytes, List<byte @Nullable []> values) {
             this.maxBytes = maxBytes;
+            long sum = 0;
+            for (byte[] value : values) {
+                sum += value == null ? 0 : value.length;
+            }
+            inputBytes = sum;
+        }
+
+        /** Call it before a value goes into the buffers. */
+        void begin(byte[] value) {
+            inputTaken += value.length;
+        }
+
+        /** What a buffer will come to if the rest of the values are like those so far, so that it need grow only once. */
+        private long expected(long size) {
+            return inputTaken == 0 ? size : Math.min(inputBytes, (long) (1.02 * size * inputBytes / inputTaken));
         }
 
         Buffer newBuffer() {
@@ -40,7 +59,8 @@ final class Buffer {
         allocator.bytes += more;
         Limits.check("The reply's size in bytes so far", allocator.bytes, allocator.maxBytes);
         if (bytes.remaining() < more) {
-            int capacity = (int) Math.max(size() + more, 2L * bytes.capacity());
+            int capacity =
+                    (int) Math.max(Math.max(size() + more, allocator.expected(size() + more)), 2L * bytes.capacity());
             bytes = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(bytes.flip());
         }
         return bytes;
