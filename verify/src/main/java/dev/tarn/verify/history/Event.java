@@ -76,12 +76,17 @@ public sealed interface Event {
     record CanarySeen(VersionSeen version) implements Event {}
 
     /**
-     * An addition or an append to one of the {@link Tallies}. It is recorded when it is sent, and again once it is saved.
+     * A write to one of the {@link Tallies}. It is recorded when it is sent, and again once it is saved.
      * Its first copy in the log lies between the two offsets. Until it is saved, its time and its highest offset are
      * Long.MAX_VALUE.
+     *
+     * @param time its event time, or for a register its value in the order column; 0 for none
      */
-    record Merge(long id, long key, long startMs, long savedMs, long lowestOffset, long highestOffset)
+    record Merge(long id, long key, long startMs, long savedMs, long lowestOffset, long highestOffset, long time)
             implements Event {}
+
+    /** The push named this as-of time, which is also the order of its registers. */
+    record PushTimed(long pushId, long time) implements Event {}
 
     /** One of the {@link Tallies}, as the one session that reads them saw it. */
     record TallyRead(

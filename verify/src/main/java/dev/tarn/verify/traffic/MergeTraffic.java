@@ -12,11 +12,14 @@ import dev.tarn.verify.history.Event.Merge;
 import dev.tarn.verify.history.History;
 import dev.tarn.verify.history.Keys;
 import dev.tarn.verify.history.Tallies;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.apache.avro.generic.GenericRecord;
 
@@ -27,6 +30,7 @@ import org.apache.avro.generic.GenericRecord;
  *
  * @param anyClient of a region that has joined
  * @param onDataset hears of each state that a read showed
+ * @param times gives each write's event time or order, or 0 for none
  */
 record MergeTraffic(
         String dataset,
@@ -35,14 +39,28 @@ record MergeTraffic(
         History history,
         Supplier<TarnClient> anyClient,
         Consumer<Dataset> onDataset,
-        Session session) {
+        Session session,
+        List<Long> keys,
+        LongSupplier times) {
     private static final long LONGEST_PAUSE_MS = 600;
     private static final int REPEAT_ONE_IN = 4;
+
+    /** On a dataset without an order column, and with no event times. */
+    MergeTraffic(
+            String dataset,
+            Loop loop,
+            RandomGenerator random,
+            History history,
+            Supplier<TarnClient> anyClient,
+            Consumer<Dataset> onDataset,
+            Session session) {
+        this(dataset, loop, random, history, anyClient, onDataset, session, Tallies.KEYS, () -> 0);
+    }
 
     /** Completes once the stop has, and every merge is saved. */
     CompletableFuture<Void> run(CompletableFuture<?> stop) {
         List<CompletableFuture<Void>> writers =
-                Tallies.KEYS.stream().map(key -> mergeOn(key, 1, -1, stop)).toList();
+                keys.stream().map(key -> mergeOn(key, 1, -1, stop)).toList();
         return readOn(stop).thenCompose(_ -> CompletableFuture.allOf(writers.toArray(CompletableFuture<?>[]::new)));
     }
 
@@ -50,8 +68,9 @@ record MergeTraffic(
         if (stop.isDone()) {
             return CompletableFuture.completedFuture(null);
         }
-        long id = serial * Tallies.KEYS.size() - key;
-        Merge sent = new Merge(id, key, loop.nowMs(), Long.MAX_VALUE, lastOffset + 1, Long.MAX_VALUE);
+        long id = serial * keys.size() - key;
+        Merge sent =
+                new Merge(id, key, loop.nowMs(), Long.MAX_VALUE, lastOffset + 1, Long.MAX_VALUE, times.getAsLong());
         history.add(sent);
         return save(sent, true).thenCompose(saved -> {
             history.add(saved);
@@ -62,13 +81,10 @@ record MergeTraffic(
 
     /** Completes on the loop. */
     private CompletableFuture<Merge> save(Merge sent, boolean firstCopy) {
-        RecordWrite write = Tallies.isList(sent.key())
-                ? RecordWrite.append(sent.key(), Map.of("items", List.of(sent.id())), Tallies.KEEP_LAST)
-                : RecordWrite.add(sent.key(), Map.of("count", 1L));
         TarnClient client = anyClient.get();
         Session own = Session.implicit();
         return client.records(dataset)
-                .writeAsync(List.of(write.withId("merge-" + sent.id())), own)
+                .writeAsync(List.of(write(sent).withId("merge-" + sent.id())), own)
                 .thenComposeAsync(
                         result -> {
                             if (!result.saved()) {
@@ -83,10 +99,24 @@ record MergeTraffic(
                                     .getPartitions();
                             long offset = own.position(Keys.partition(sent.key(), partitions)) - 1;
                             long lowest = firstCopy ? offset : sent.lowestOffset();
-                            return CompletableFuture.completedFuture(
-                                    new Merge(sent.id(), sent.key(), sent.startMs(), loop.nowMs(), lowest, offset));
+                            return CompletableFuture.completedFuture(new Merge(
+                                    sent.id(), sent.key(), sent.startMs(), loop.nowMs(), lowest, offset, sent.time()));
                         },
                         loop);
+    }
+
+    private static RecordWrite write(Merge merge) {
+        long key = merge.key();
+        List<Long> items = List.of(merge.id());
+        UnaryOperator<RecordWrite> timed =
+                write -> merge.time() == 0 ? write : write.at(Instant.ofEpochMilli(merge.time()));
+        return switch (Tallies.kind(key, merge.id())) {
+            case ADD -> timed.apply(RecordWrite.add(key, Map.of("count", 1L)));
+            case APPEND -> timed.apply(RecordWrite.append(key, Map.of("items", items), Tallies.KEEP_LAST));
+            case PUT -> RecordWrite.put(key, Map.of("count", merge.id(), "items", items, "time", merge.time()));
+            case SET -> RecordWrite.set(key, Map.of("count", merge.id(), "time", merge.time()));
+            case DELETE -> RecordWrite.delete(key, merge.time());
+        };
     }
 
     /** A read that fails is left out, since the other traffic judges Served. */
@@ -101,17 +131,17 @@ record MergeTraffic(
     CompletableFuture<Void> read(TarnClient client, boolean settled) {
         long startMs = loop.nowMs();
         return client.records(dataset)
-                .getAllAsync(Tallies.KEYS, ReadOptions.in(session))
+                .getAllAsync(keys, ReadOptions.in(session))
                 .thenAcceptAsync(result -> note(result, startMs, settled), loop);
     }
 
     private void note(ReadResult<GenericRecord> result, long startMs, boolean settled) {
         onDataset.accept(result.dataset());
-        for (int i = 0; i < Tallies.KEYS.size(); i++) {
+        for (int i = 0; i < keys.size(); i++) {
             GenericRecord row = result.values().get(i);
             List<?> items = row == null ? List.of() : (List<?>) row.get("items");
             history.add(new Event.TallyRead(
-                    Tallies.KEYS.get(i),
+                    keys.get(i),
                     startMs,
                     loop.nowMs(),
                     result.version(),

@@ -16,6 +16,10 @@ import org.junit.jupiter.api.Test;
 class MergesTest {
     private static final long COUNTER = -2;
     private static final long LIST = -1;
+    /** Its ids that end in 0 are puts, in 1 sets and in 4 deletes. */
+    private static final long REGISTER = -13;
+
+    private static final long AS_OF = 100;
     private static final long PUSH = 1L << 40;
     private static final long PUSHED = Tallies.pushedCount(PUSH);
 
@@ -25,6 +29,7 @@ class MergesTest {
         merge(1, COUNTER);
         merge(2, LIST);
         story.history.add(new Event.PushSealed(PUSH));
+        story.history.add(new Event.PushTimed(PUSH, AS_OF));
         story.activate(PUSH, story.nextOffset);
         merge(3, COUNTER);
         merge(4, LIST);
@@ -34,8 +39,12 @@ class MergesTest {
     }
 
     private void merge(long id, long key) {
+        merge(id, key, 0);
+    }
+
+    private void merge(long id, long key, long time) {
         long offset = story.nextOffset++;
-        story.history.add(new Event.Merge(id, key, story.nowMs, story.nowMs + 1, offset, offset));
+        story.history.add(new Event.Merge(id, key, story.nowMs, story.nowMs + 1, offset, offset, time));
     }
 
     private void read(long key, long count, boolean settled, Long... items) {
@@ -87,6 +96,44 @@ class MergesTest {
     @Test
     void aListSkipsAnItem() {
         plant(() -> read(LIST, PUSHED, false, -PUSH, 6L), WRITTEN);
+    }
+
+    @Test
+    void anEventThatThePushHasCountsAgain() {
+        merge(7, COUNTER, AS_OF - 1);
+        merge(8, COUNTER, AS_OF);
+        read(COUNTER, PUSHED + 3, true, -PUSH);
+        plant(() -> read(COUNTER, PUSHED + 4, false, -PUSH), WRITTEN);
+    }
+
+    @Test
+    void aPutThatIsOlderThanThePushedRowWins() {
+        merge(10, REGISTER, AS_OF - 1);
+        read(REGISTER, PUSHED, true, -PUSH);
+        plant(() -> read(REGISTER, 10, false, 10L), WRITTEN);
+    }
+
+    @Test
+    void aLateSetBringsADeletedKeyBack() {
+        merge(14, REGISTER, AS_OF + 5);
+        merge(21, REGISTER, AS_OF + 4);
+        read(REGISTER, 0, true);
+        plant(() -> read(REGISTER, 21, false), WRITTEN);
+    }
+
+    @Test
+    void theLaterWriteLosesATie() {
+        merge(10, REGISTER, AS_OF);
+        merge(11, REGISTER, AS_OF);
+        plant(() -> read(REGISTER, 10, true, 10L), SAVED);
+    }
+
+    @Test
+    void aRepeatShowsAnOldValueAgain() {
+        merge(10, REGISTER, AS_OF);
+        merge(20, REGISTER, AS_OF);
+        read(REGISTER, 20, false, 20L);
+        plant(() -> read(REGISTER, 10, false, 10L), FORWARD);
     }
 
     @Test

@@ -2,10 +2,15 @@ package dev.tarn.verify.chaos.scenario;
 
 import static dev.tarn.local.Layout.REGIONS;
 
+import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.verify.chaos.Run;
+import dev.tarn.verify.check.Verdict;
 import dev.tarn.verify.traffic.RecordedPush;
+import dev.tarn.verify.traffic.TimedTraffic;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /** Pushes that are tried and undone, beneath counters and lists. */
 final class Releases {
@@ -14,6 +19,29 @@ final class Releases {
     private Releases() {}
 
     static void merges(Run run) {
+        try (ThreadLoop loop = new ThreadLoop("chaos-timed")) {
+            TimedTraffic timed = new TimedTraffic(
+                    name(run) + "-timed",
+                    loop,
+                    new SplittableRandom(run.random().nextLong()),
+                    REGIONS.stream()
+                            .map(region -> run.newClient(region).client())
+                            .toList(),
+                    System::currentTimeMillis);
+            run.await("Creating a dataset with an order column", timed.start(2, 0));
+            releaseUnderFaults(run);
+            run.await("Its last writes", timed.stop());
+            run.await("Reading it back", timed.readBack());
+            List<Verdict> broken = timed.broken();
+            run.demand()
+                    .that(
+                            "Late writes and events lose, and the rest count once",
+                            broken.isEmpty() && timed.versionsRead() > 1,
+                            timed.versionsRead() + " versions read, broken: " + broken);
+        }
+    }
+
+    private static void releaseUnderFaults(Run run) {
         run.startMerges();
         run.sleep(HOLD_MS);
         RecordedPush.Moment cut = run.await("Taking a cut", run.cut(run.any(REGIONS)));
