@@ -8,7 +8,7 @@ readonly STAMP=build/.stamp LOCK=build/.lock
 
 # Folders count too: a deleted source shows as a change of its folder.
 is_fresh() {
-  [[ -f $STAMP && -z $(find tarn scripts/build.sh pom.xml ./*/pom.xml ./*/src/main -newer $STAMP -print -quit) ]]
+  [[ -f $STAMP && -z $(find tarn scripts/build.sh deploy/jvm pom.xml ./*/pom.xml ./*/src/main -newer $STAMP -print -quit) ]]
 }
 
 # The kernel drops the lock when its holder dies. macOS has lockf in place of flock.
@@ -37,7 +37,7 @@ if ! command -v mvn >/dev/null; then
   echo "tarn: needs Maven to build, and there is no mvn on the PATH. Install it: apt install maven, or brew install maven."
   exit 1
 fi
-mkdir -p build/lib
+mkdir -p build/lib/jvm
 lock
 is_fresh && exit
 
@@ -58,4 +58,7 @@ cp cli/target/tarn-cli-*.jar cli/target/lib/
 install_jars
 replace tarn build/tarn
 replace LICENSE build/LICENSE
+for file in deploy/jvm/*.options; do
+  replace "$file" "build/lib/jvm/${file##*/}"
+done
 mv $STAMP.new $STAMP
