@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream store's work in the background: it merges segments, and saves the index of those that are finished. One
@@ -74,9 +75,10 @@ final class Compactor {
         FrameFile draft = new FrameFile(files.draft(), from);
         draft.appender().resideIn(table.residence);
         Path target = files.newSegment(from);
+        SegmentMerger merger = new SegmentMerger(table, draft, trim, policy.chunkBytes());
         Segment.Summary summary;
         try {
-            summary = new SegmentMerger(table, draft, trim, policy.chunkBytes()).merge(run);
+            summary = merger.merge(run);
             // Else a power loss could take the entries that replace the dropped ones.
             sync(table.segments().stream()
                     .filter(segment -> !run.contains(segment))
@@ -89,7 +91,7 @@ final class Compactor {
             Disk.delete(target);
             throw e;
         }
-        install(run, draft.movedTo(target), summary);
+        install(run, draft.movedTo(target), summary, merger.hints());
         deleteRetired();
     }
 
@@ -109,12 +111,13 @@ final class Compactor {
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // One thread compacts.
-    private void install(List<Segment> run, FrameFile file, Segment.Summary summary) {
+    private void install(List<Segment> run, FrameFile file, Segment.Summary summary, @Nullable HintBuffer hints) {
         Segment merged;
         synchronized (table) {
             merged = table.register(run.getFirst().from, file, summary);
         }
         merged.syncedBytes = file.size();
+        merged.unsavedHints = hints;
         try {
             merged.map(file.size());
         } catch (TarnException e) {
@@ -134,9 +137,9 @@ final class Compactor {
 
     private void relocate(Segment merged) {
         try {
-            merged.forEachChunk((chunk, position) -> {
+            merged.forEachHint(table.hasher, hints -> {
                 synchronized (table) {
-                    table.relocate(chunk, merged, position);
+                    table.relocate(hints, merged);
                 }
                 Pause.forReads();
             });

@@ -2,9 +2,11 @@ package dev.tarn.store;
 
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
     static final int POSITION_BITS = 27;
     static final int MAX_ID = (1 << (StreamIndex.LOCATION_BITS - POSITION_BITS)) - 1;
+
+    /** The index is changed in parts of so many entries, between which the writer gets its turn. */
+    static final int HINTS_PER_PART = 4096;
+
+    private static final int FEW_HINT_BYTES = 1024;
+    private static final int FILE_BYTES_PER_HINT_BYTE = 256;
 
     final int id;
     final long from;
@@ -23,6 +31,9 @@ final class Segment {
     volatile long hintBytes;
     /** The entries here that the index points to. Guarded by the table's lock. */
     long indexedBytes;
+
+    /** Null once they are saved, and where its entries are so small that reading them again costs less than the heap. */
+    volatile @Nullable HintBuffer unsavedHints;
 
     private @Nullable Mapping mapping;
 
@@ -73,6 +84,34 @@ final class Segment {
     /** Entries without an identity count as live until compaction finds otherwise. */
     long liveBytes() {
         return indexedBytes + summary.unindexedBytes();
+    }
+
+    /** The hints with those of a chunk at this position, or null if they are not worth keeping. */
+    static @Nullable HintBuffer withChunk(
+            @Nullable HintBuffer hints, FeedChunk chunk, long position, IndexHasher hasher) {
+        if (hints == null) {
+            return null;
+        }
+        hints.add(chunk, position, hasher);
+        return hints.bytes() <= FEW_HINT_BYTES + (position + chunk.frame().size()) / FILE_BYTES_PER_HINT_BYTE
+                ? hints
+                : null;
+    }
+
+    /** For a finished segment. Shows its hints in parts, each valid only during the call. */
+    void forEachHint(IndexHasher hasher, Consumer<ByteBuffer> action) {
+        HintBuffer known = unsavedHints;
+        HintBuffer hints = known == null ? new HintBuffer() : known;
+        if (known == null) {
+            forEachChunk((chunk, position) -> {
+                hints.add(chunk, position, hasher);
+                if (hints.bytes() >= HINTS_PER_PART * HintBuffer.HINT_BYTES) {
+                    hints.forEachPart(HINTS_PER_PART, action);
+                    hints.clear();
+                }
+            });
+        }
+        hints.forEachPart(HINTS_PER_PART, action);
     }
 
     /** Shows each chunk with its position. The chunk is valid only during the call. */

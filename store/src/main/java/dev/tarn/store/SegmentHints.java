@@ -5,7 +5,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.google.protobuf.ByteString;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.store.StreamEntry.Identity;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file is a series of frames. The first has {@code seed:8 keys:4 size:8 firstOffset:8 kinds:4 unindexedBytes:8
  * endSize:4}, a feed chunk without entries that ends as the segment does, and the {@link FrameDirectory}. The others
- * have {@code hash:8 check:2 offset:8 position:4 size:4} for each indexed entry, and the last is empty.
+ * have the {@linkplain HintBuffer hints} of the indexed entries, and the last is empty.
  *
  * @param keys how many the store had when this was written
  */
@@ -24,8 +23,6 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
     static final String SUFFIX = ".idx";
 
     private static final int FIXED_BYTES = 44;
-    private static final int HINT_BYTES = 26;
-    private static final int HINTS_PER_FRAME = 4096;
 
     static Path path(Path segment) {
         return segment.resolveSibling(segment.getFileName().toString().replace(Segment.Name.SUFFIX, SUFFIX));
@@ -37,27 +34,14 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
         FrameFile file = new FrameFile(path, 0);
         try {
             append(file, head(segment, hasher.seed, keys));
-            ByteBuffer hints = payload(HINTS_PER_FRAME * HINT_BYTES);
-            segment.forEachChunk((chunk, position) -> chunk.visit((start, size) -> {
-                byte[] bytes = chunk.bytes();
-                if (StreamLayout.kind(bytes, start).identity != Identity.NONE) {
-                    hints.putLong(hasher.ofEntry(bytes, start)).putShort((short) IndexHasher.check(bytes, start));
-                    hints.putLong(StreamLayout.offset(bytes, start));
-                    hints.putInt((int) position + start).putInt(size);
-                    if (!hints.hasRemaining()) {
-                        append(file, hints);
-                    }
-                }
-            }));
-            if (hints.position() > Frame.HEADER_BYTES) {
-                append(file, hints);
-            }
-            append(file, hints);
+            segment.forEachHint(hasher, hints -> append(file, payload(hints.remaining()).put(hints)));
+            append(file, payload(0));
         } catch (TarnException e) {
             Disk.delete(path);
             throw e;
         }
         segment.hintBytes = file.size();
+        segment.unsavedHints = null;
     }
 
     private static ByteBuffer head(Segment segment, long seed, int keys) {
@@ -106,14 +90,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
         try (FrameReader reader = new FrameReader(path, 0, segment.hintBytes, _ -> {})) {
             reader.next();
             for (ByteBuffer hints = payload(reader.next()); hints.hasRemaining(); hints = payload(reader.next())) {
-                table.reserve(hints.remaining() / HINT_BYTES);
-                while (hints.hasRemaining()) {
-                    long hash = hints.getLong();
-                    short check = hints.getShort();
-                    long offset = hints.getLong();
-                    int position = hints.getInt();
-                    table.put(hash, check, hints.getInt(), offset, segment, position);
-                }
+                table.putAll(hints, segment);
             }
             return true;
         } catch (TarnException e) {
@@ -138,6 +115,5 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
     @SuppressWarnings("ByteBufferBackingArray") // It has an array of its own.
     private static void append(FrameFile file, ByteBuffer payload) {
         file.append(Frame.stamp(FeedChunk.FORMAT, payload.array(), payload.position(), file.to(), file.to() + 1));
-        payload.position(Frame.HEADER_BYTES);
     }
 }

@@ -3,6 +3,7 @@ package dev.tarn.store;
 import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.store.StreamEntry.Kind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the entries of neighbouring segments that some cut may still need into one file, in offset order. Its chunks
@@ -17,6 +18,7 @@ final class SegmentMerger {
     private final int chunkBytes;
     private final FeedChunkBuilder chunk;
     private Segment.Summary summary = Segment.Summary.EMPTY;
+    private @Nullable HintBuffer hints = new HintBuffer();
     private StreamState end = StreamState.START;
     private long completeAt;
     private int unpausedBytes;
@@ -41,6 +43,12 @@ final class SegmentMerger {
             flush();
         }
         return summary;
+    }
+
+    /** Of what it has written, if they were worth keeping. */
+    @Nullable
+    HintBuffer hints() {
+        return hints;
     }
 
     private void add(FeedChunk source) {
@@ -76,6 +84,7 @@ final class SegmentMerger {
 
     private void flush() {
         FeedChunk merged = chunk.finish(end.withMarks(trim, completeAt));
+        hints = Segment.withChunk(hints, merged, target.size(), table.hasher);
         target.append(merged.frame());
         summary = summary.then(merged);
         chunk.restart(end.position(), end.fingerprint());

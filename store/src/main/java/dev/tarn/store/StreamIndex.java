@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.store.io.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -50,7 +51,9 @@ final class StreamIndex implements AutoCloseable {
     /** The tags, then the slots. */
     private final MemorySegment memory;
 
-    private volatile int keys;
+
+    /** Other threads may see an older count. */
+    private int keys;
 
     StreamIndex(int capacity) {
         this(groupsFor(capacity), 0);
@@ -63,7 +66,7 @@ final class StreamIndex implements AutoCloseable {
         long bytes = (long) groups * GROUP * (1 + SLOT_BYTES);
         arena = bytes > COLLECTED_BYTES ? Arenas.create() : null;
         try {
-            memory = (arena == null ? Arena.ofAuto() : arena).allocate(bytes, Long.BYTES);
+            memory = arena == null ? Arena.ofAuto().allocate(bytes, Long.BYTES) : Libc.allocateZeroed(bytes, arena);
         } catch (OutOfMemoryError e) {
             close();
             throw new TarnException(ErrorCode.UNAVAILABLE, "There is no memory for an index of " + bytes + " bytes", e);
@@ -94,6 +97,17 @@ final class StreamIndex implements AutoCloseable {
     /** Pulls the key's first tags into the cache. */
     long touchTags(long hash) {
         return tags(home(hash));
+    }
+
+    /** The same for its tags and for the slots of their group, where it will most likely go. */
+    long touchGroup(long hash) {
+        int first = home(hash) * GROUP;
+        long slots = slots() + (long) first * SLOT_BYTES;
+        return memory.get(JAVA_BYTE, first)
+                + memory.get(JAVA_BYTE, slots)
+                + memory.get(JAVA_BYTE, slots + 3 * SLOT_BYTES)
+                + memory.get(JAVA_BYTE, slots + 5 * SLOT_BYTES)
+                + memory.get(JAVA_BYTE, slots + GROUP * SLOT_BYTES - 1);
     }
 
     /** The first slot that may hold the key, from the tags alone, or NONE. */
@@ -184,7 +198,6 @@ final class StreamIndex implements AutoCloseable {
         }
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread changes it.
     private void insert(long hash, long tag, long offsetWord, long placeWord) {
         int group = home(hash);
         while (zeroBytes(tags(group)) == 0) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.tarn.store.Overwrites.Earlier;
 import dev.tarn.store.StreamEntry.Identity;
 import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamTable {
     private static final int PARTIAL_KINDS = StreamLayout.mask(EnumSet.of(Kind.SET, Kind.UPDATE));
+
+    private static final int TOUCHED_HINT_BYTES = 64 * HintBuffer.HINT_BYTES;
 
     final IndexHasher hasher;
     final Overwrites overwrites = new Overwrites();
@@ -34,6 +37,10 @@ final class StreamTable {
 
     private int lastId;
     private long purgedBelow;
+
+    /** Keeps the compiler from dropping the loads that stand in for prefetches. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     StreamTable(IndexHasher hasher, StreamIndex index) {
         this.hasher = hasher;
@@ -153,6 +160,8 @@ final class StreamTable {
     void add(FeedChunk chunk, Segment segment, long position) {
         byte[] bytes = chunk.bytes();
         segment.summary = segment.summary.then(chunk);
+        segment.unsavedHints =
+                Segment.withChunk(position == 0 ? new HintBuffer() : segment.unsavedHints, chunk, position, hasher);
         // The index doesn't show a partial update between two puts, so the earlier put may not be what the key read as.
         boolean plain = Stream.concat(segments.stream(), Stream.of(segment))
                 .allMatch(any -> (any.summary.kinds() & PARTIAL_KINDS) == 0);
@@ -176,7 +185,7 @@ final class StreamTable {
                 : new Earlier(overwrittenBy, index.offset(slot), index.location(slot), index.size(slot));
     }
 
-    void put(long hash, int check, int size, long offset, Segment segment, long position) {
+    private void put(long hash, int check, int size, long offset, Segment segment, long position) {
         int slot = index.find(hash, check);
         if (slot == NONE) {
             index.insert(hash, check, size, offset, segment.location(position));
@@ -187,17 +196,28 @@ final class StreamTable {
         segment.indexedBytes += size;
     }
 
-    /** Points the index to the copies in a chunk of a merged segment, but for keys that have been written since. */
-    void relocate(FeedChunk chunk, Segment merged, long position) {
-        byte[] bytes = chunk.bytes();
-        chunk.visit((start, size) -> {
-            if (StreamLayout.kind(bytes, start).identity != Identity.NONE) {
-                long hash = hasher.ofEntry(bytes, start);
-                int check = IndexHasher.check(bytes, start);
-                long offset = StreamLayout.offset(bytes, start);
-                if (offsetOf(hash, check) == offset) {
-                    put(hash, check, size, offset, merged, position + start);
-                }
+    /** Points the index to a segment's entries, from their saved hints. */
+    void putAll(ByteBuffer hints, Segment segment) {
+        reserve(hints.remaining() / HintBuffer.HINT_BYTES);
+        StreamIndex current = index;
+        for (int at = hints.position(); at < hints.limit(); at += TOUCHED_HINT_BYTES) {
+            ByteBuffer part = hints.slice(at, Math.min(TOUCHED_HINT_BYTES, hints.limit() - at))
+                    .order(hints.order());
+            // So that the cache misses of a part overlap.
+            long sum = 0;
+            for (int hint = 0; hint < part.limit(); hint += HintBuffer.HINT_BYTES) {
+                sum += current.touchGroup(part.getLong(hint));
+            }
+            touched = sum;
+            HintBuffer.visit(part, (hash, check, offset, position, size) -> put(hash, check, size, offset, segment, position));
+        }
+    }
+
+    /** Points the index to some copies in a merged segment, but for keys that have been written since. */
+    void relocate(ByteBuffer hints, Segment merged) {
+        HintBuffer.visit(hints, (hash, check, offset, position, size) -> {
+            if (offsetOf(hash, check) == offset) {
+                put(hash, check, size, offset, merged, position);
             }
         });
     }

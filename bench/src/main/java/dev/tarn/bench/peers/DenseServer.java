@@ -66,7 +66,7 @@ public final class DenseServer {
         public String line() {
             return String.format(
                     Locale.ROOT,
-                    "%-9s %,7.0f keys/s, %2.0f%% from disk, %,6.0f ns a key; p50 %.2f, p99 %s ms; %d failed, %d wrong. %s",
+                    "%-9s %,7.0f keys/s, %2.0f%% from disk, %,6.0f ns a key; p50 %.2f, p99 %s ms, sent %.1f late; %d failed, %d wrong. %s",
                     name,
                     windows.stream()
                             .mapToLong(WindowReport::keysPerSecond)
@@ -79,6 +79,7 @@ public final class DenseServer {
                             .orElse(0),
                     windows.stream().mapToDouble(WindowReport::p50Ms).max().orElse(0),
                     windows.stream().map(WindowReport::p99Ms).toList(),
+                    windows.stream().mapToDouble(WindowReport::lateP99Ms).max().orElse(0),
                     windows.stream()
                             .mapToLong(one -> one.failedReads() + one.failedWrites())
                             .sum(),

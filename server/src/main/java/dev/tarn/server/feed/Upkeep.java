@@ -8,25 +8,29 @@ import dev.tarn.store.Base;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
 
 /** Goes round a server's stores, one step at a time: to compact them, and slowly, to find damage before a read does. */
 final class Upkeep {
     private static final long COMPACTION_ROUND_MS = 1_000;
     private static final long SCRUB_ROUND_MS = 10_000;
-    private static final long SCRUB_STEP_MS = 250;
-    private static final int SCRUB_STEP_BYTES = 256 << 10;
 
     private final Resources resources;
     private final Map<ReplicaId, HostedReplica> replicas;
     private final Activity activity;
 
     /** {@code step} takes a cursor, which is 0 at first, and gives the next one or {@link Base#SCRUBBED}. */
-    private record Scrub(HostedReplica replica, Activity owner, LongUnaryOperator step) {}
+    private record Scrub(HostedReplica replica, Activity owner, Step step) {}
+
+    @FunctionalInterface
+    private interface Step {
+        long take(long cursor, int bytes);
+    }
 
     Upkeep(Resources resources, Map<ReplicaId, HostedReplica> replicas, Activity activity) {
         this.resources = resources;
@@ -78,26 +82,32 @@ final class Upkeep {
     }
 
     private void scrubAll() {
-        Deque<Scrub> stores = new ArrayDeque<>();
+        List<Scrub> stores = new ArrayList<>();
+        long bytes = 0;
         for (HostedReplica replica : Collections2.filter(replicas.values(), Upkeep::working)) {
             for (StreamStore stream : streamStores(replica)) {
                 long end = stream.state().position();
-                stores.add(new Scrub(replica, replica.activity(), cursor -> {
+                bytes += stream.diskBytes();
+                stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
                     // A version's deltas are closed when it is retired.
                     FeedChunk chunk =
-                            streamStores(replica).contains(stream) ? stream.readFeed(cursor, SCRUB_STEP_BYTES) : null;
+                            streamStores(replica).contains(stream) ? stream.readFeed(cursor, most) : null;
                     return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
                 }));
             }
             for (HostedBase hosted : replica.bases().whole()) {
                 Base base = hosted.whole().orElseThrow();
-                stores.add(new Scrub(replica, hosted.activity(), cursor -> base.scrub(cursor, SCRUB_STEP_BYTES)));
+                bytes += base.diskBytes();
+                stores.add(new Scrub(replica, hosted.activity(), base::scrub));
             }
         }
-        scrub(stores, 0);
+        // Each process starts elsewhere, so that restarts leave no store out.
+        Collections.rotate(stores, (int) resources.machine().processId());
+        scrub(new ArrayDeque<>(stores), 0, ScrubPace.of(bytes));
     }
 
-    private void scrub(Deque<Scrub> stores, long cursor) {
+    private void scrub(Deque<Scrub> stores, long cursor, ScrubPace pace) {
+        long nextMs = resources.loop().nowMs() + pace.stepMs();
         Scrub store = stores.peekFirst();
         if (store == null) {
             activity.after(SCRUB_ROUND_MS, this::scrubAll);
@@ -105,13 +115,15 @@ final class Upkeep {
         }
         store.replica()
                 .jobs()
-                .use(store.owner(), resources.slowWork(), () -> store.step().applyAsLong(cursor))
+                .use(store.owner(), resources.slowWork(), () -> store.step().take(cursor, pace.stepBytes()))
                 .exceptionally(failure -> Base.SCRUBBED)
                 .thenAccept(next -> {
                     if (next == Base.SCRUBBED) {
                         stores.removeFirst();
                     }
-                    activity.after(SCRUB_STEP_MS, () -> scrub(stores, next == Base.SCRUBBED ? 0 : next));
+                    activity.after(
+                            Math.max(0, nextMs - resources.loop().nowMs()),
+                            () -> scrub(stores, next == Base.SCRUBBED ? 0 : next, pace));
                 });
     }
 }
