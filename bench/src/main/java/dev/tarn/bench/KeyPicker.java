@@ -6,7 +6,7 @@ import org.apache.commons.math3.distribution.ZipfDistribution;
 import org.apache.commons.math3.random.JDKRandomGenerator;
 
 /** Draws key numbers with a workload's skew, for one thread. */
-final class KeyPicker {
+public final class KeyPicker {
     /** A prime above any key count. Multiplying by it scatters the popular keys over the files. */
     private static final long SCATTER = 2_147_483_659L;
     /** Ranks are drawn ahead, since Zipf's sampler would cost more than the read that it asks for. */
@@ -23,7 +23,7 @@ final class KeyPicker {
     private int next;
     private int batch;
 
-    KeyPicker(Workload workload, SplittableRandom random, double expectedPicks) {
+    public KeyPicker(Workload workload, SplittableRandom random, double expectedPicks) {
         this.workload = workload;
         this.random = random;
         int largestBatch = workload.batchKeys().max();
@@ -38,7 +38,7 @@ final class KeyPicker {
         }
     }
 
-    long pick() {
+    public long pick() {
         return keysPerDraw == 1 ? draw() : draw() * keysPerDraw + random.nextInt(keysPerDraw);
     }
 

@@ -14,6 +14,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -205,6 +206,20 @@ final class ServedConnection extends Frames.Reader {
                 LOG.error("A request failed", failure);
             }
             send(Frames.toReply(failure));
+        }
+
+        @Override
+        public void resume(Runnable task) {
+            try {
+                context.executor().execute(() -> {
+                    reading = !context.isRemoved();
+                    task.run();
+                    reading = false;
+                    gathered.flush(context);
+                });
+            } catch (RejectedExecutionException closing) {
+                task.run();
+            }
         }
 
         void answer(Reply reply, @Nullable Throwable failure) {

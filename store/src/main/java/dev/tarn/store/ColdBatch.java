@@ -6,6 +6,7 @@ import dev.tarn.store.io.ReadBuffer;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -26,8 +27,8 @@ public final class ColdBatch {
         this.batch = batch;
     }
 
-    /** Doesn't block. The action runs on this thread if nothing needs the disk, and may run on the disk's otherwise. */
-    public void fetch(Runnable then) {
+    /** Doesn't block. The action runs on the executor, or on this thread if there is nothing to wait for. */
+    public void fetch(Executor afterDisk, Runnable then) {
         long bytes = 0;
         for (int key = 0; key < batch.count(); key++) {
             ColdEntry entry = ColdEntry.of(batch.probe(key));
@@ -38,7 +39,7 @@ public final class ColdBatch {
         }
         Runnable arrived = () -> {
             if (pending.decrementAndGet() == 0) {
-                then.run();
+                afterDisk.execute(then);
             }
         };
         MemorySegment memory = buffer.take(bytes);
@@ -53,7 +54,9 @@ public final class ColdBatch {
         if (!reads.isEmpty()) {
             DiskReader.shared().submit(reads);
         }
-        arrived.run();
+        if (pending.decrementAndGet() == 0) {
+            then.run();
+        }
     }
 
     /** How many entries the fetch has read from the disk. */

@@ -34,7 +34,8 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
         FrameFile file = new FrameFile(path, 0);
         try {
             append(file, head(segment, hasher.seed, keys));
-            segment.forEachHint(hasher, hints -> append(file, payload(hints.remaining()).put(hints)));
+            segment.forEachHint(
+                    hasher, hints -> append(file, payload(hints.remaining()).put(hints)));
             append(file, payload(0));
         } catch (TarnException e) {
             Disk.delete(path);

@@ -51,7 +51,6 @@ final class StreamIndex implements AutoCloseable {
     /** The tags, then the slots. */
     private final MemorySegment memory;
 
-
     /** Other threads may see an older count. */
     private int keys;
 

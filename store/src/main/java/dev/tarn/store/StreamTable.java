@@ -209,7 +209,8 @@ final class StreamTable {
                 sum += current.touchGroup(part.getLong(hint));
             }
             touched = sum;
-            HintBuffer.visit(part, (hash, check, offset, position, size) -> put(hash, check, size, offset, segment, position));
+            HintBuffer.visit(
+                    part, (hash, check, offset, position, size) -> put(hash, check, size, offset, segment, position));
         }
     }
 

@@ -143,7 +143,7 @@ class ColdBatchTest {
     private List<String> fetchAndRead(LookupBatch batch) {
         ColdBatch cold = new ColdBatch(batch);
         CompletableFuture<Boolean> fetched = new CompletableFuture<>();
-        cold.fetch(() -> fetched.complete(true));
+        cold.fetch(Runnable::run, () -> fetched.complete(true));
         fetched.orTimeout(1, MINUTES).join();
         diskReads = cold.diskReads();
         List<String> answers = new ArrayList<>();

@@ -22,7 +22,6 @@ import java.util.Set;
 /** One region: the measured server on the disk, and in memory a log node, a controller and a server to rebuild. */
 final class DenseCluster implements AutoCloseable {
     static final String REGION = Layout.REGIONS.getFirst();
-    static final int SERVER_CORES = 4;
 
     private static final String SERVER = REGION + "-server-1";
     private static final String PEER = REGION + "-server-2";
@@ -34,8 +33,7 @@ final class DenseCluster implements AutoCloseable {
     private final LocalCluster cluster;
 
     /** Pins this process to the cores that the server doesn't have. */
-    DenseCluster(Path parent, long heapBytes, long memoryBytes) throws IOException {
-        Cores cores = divideCores();
+    DenseCluster(Path parent, Cores cores, long heapBytes, long memoryBytes) throws IOException {
         onDisk = Files.createTempDirectory(parent, "tarn-dense-");
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
@@ -57,14 +55,6 @@ final class DenseCluster implements AutoCloseable {
         server().setOptions(new NodeOptions(List.of("-Xms" + heapBytes, "-Xmx" + heapBytes), alone)
                 .pinnedTo(Cores.list(cores.servers())));
         Cores.pinThisProcess(cores.others());
-    }
-
-    static Cores divideCores() throws IOException {
-        List<Integer> allowed = Cores.allowed();
-        if (allowed.size() < 2 * SERVER_CORES) {
-            throw new TarnException(ErrorCode.INVALID, "This benchmark needs " + 2 * SERVER_CORES + " cores");
-        }
-        return Cores.divide(allowed, SERVER_CORES);
     }
 
     ClusterConfig start() {

@@ -18,6 +18,8 @@ import dev.tarn.local.Poll;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
@@ -36,17 +38,19 @@ import java.util.stream.IntStream;
 
 /** One server of four cores with eight times more data than it caches, read beside all else that it does. Linux only. */
 public final class DenseServer {
-    static final int VALUE_BYTES = 15_000;
-    static final int DATA_OVER_CACHE = 8;
-    static final int USUAL_KEYS_PER_SECOND = 40_000;
+    public static final int VALUE_BYTES = 15_000;
+    public static final int DATA_OVER_CACHE = 8;
+    public static final int USUAL_KEYS_PER_SECOND = 40_000;
 
     private static final String DATASET = "dense";
+    private static final int SERVER_CORES = 4;
     private static final int PARTITIONS = 12;
     private static final int CLIENTS = 4;
     private static final int HIGH_KEYS_PER_SECOND = 80_000;
     private static final double KEYS_PER_READ = 10.5;
     private static final int PUSH_BYTES_PER_SECOND = 100_000_000;
     private static final int AFTER_PUSH_SECONDS = 10;
+    private static final int WARMUP_SECONDS = 15;
     private static final long HEAP_BYTES = 1L << 30;
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -134,7 +138,7 @@ public final class DenseServer {
         long indexBytes = parts.contains(Part.MANY_KEYS) ? 100L * manyKeys : 0;
         long memoryBytes = (cacheBytes + indexBytes + HEAP_BYTES + (256 << 20)) * 16 / 15;
         TarnTarget.holdValues(false);
-        try (DenseCluster cluster = new DenseCluster(dir, HEAP_BYTES, memoryBytes)) {
+        try (DenseCluster cluster = new DenseCluster(dir, divideCores(), HEAP_BYTES, memoryBytes)) {
             ClusterConfig config = cluster.start();
             try (TarnClient client = TarnClient.connect(config, DenseCluster.REGION);
                     TarnTarget target =
@@ -144,7 +148,16 @@ public final class DenseServer {
         }
     }
 
-    static Workload workload(int keys, int keysPerSecond, int seconds) {
+    /** Four for the server, and at least as many for all else. */
+    public static Cores divideCores() throws IOException {
+        List<Integer> allowed = Cores.allowed();
+        if (allowed.size() < 2 * SERVER_CORES) {
+            throw new TarnException(ErrorCode.INVALID, "This benchmark needs " + 2 * SERVER_CORES + " cores");
+        }
+        return Cores.divide(allowed, SERVER_CORES);
+    }
+
+    public static Workload workload(int keys, int keysPerSecond, int seconds) {
         return Workload.of(
                 """
                 value_bytes = {min = 5000, mean = 15000, max = 25000}
@@ -163,8 +176,8 @@ public final class DenseServer {
         progress.accept(ceiling.line());
         // Each of a quarter of the keys twice, so that compaction runs from the start.
         stream(DATASET, keys / 2, i -> Write.put(Corpus.key(i / 2), corpus.value(i / 2, -1)));
-        load(USUAL_KEYS_PER_SECOND / 2, Load.WINDOW_SECONDS / 2, List.of());
-        load(USUAL_KEYS_PER_SECOND, Load.WINDOW_SECONDS / 2, List.of());
+        load(USUAL_KEYS_PER_SECOND / 2, WARMUP_SECONDS / 3, List.of());
+        load(USUAL_KEYS_PER_SECOND, WARMUP_SECONDS, List.of());
         long cacheBytes = (long) Meters.sum(server, "tarn_server_cache_bytes");
         List<Step> steps = new ArrayList<>();
         for (Part part : parts.stream().sorted().toList()) {

@@ -19,5 +19,10 @@ public interface GetService {
         void reply(ByteBuf allocated);
 
         void fail(TarnException failure);
+
+        /** Runs a task that doesn't block on the thread where a reply costs least. */
+        default void resume(Runnable task) {
+            task.run();
+        }
     }
 }

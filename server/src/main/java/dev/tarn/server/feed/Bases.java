@@ -12,18 +12,21 @@ import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /** A replica's bases: one for each push that its dataset needs. */
 final class Bases {
+    private static final long LONGEST_STAGGER_MS = 20_000;
+    private static final long BYTES_PER_STAGGER_MS = 64 << 10;
+
     private final HostedReplica replica;
     private final Map<Long, HostedBase> byPush = new LinkedHashMap<>();
-    private final Set<Long> retiring = new HashSet<>();
+    private final Map<Long, HostedBase> retiring = new LinkedHashMap<>();
 
     Bases(HostedReplica replica) {
         this.replica = replica;
@@ -38,16 +41,37 @@ final class Bases {
         }
         byPush.keySet().removeAll(unneeded.keySet());
         replica.basesChanged();
-        retiring.addAll(unneeded.keySet());
-        unneeded.forEach((pushId, base) -> base.retire().whenComplete((_, _) -> {
-            retiring.remove(pushId);
+        retiring.putAll(unneeded);
+        unneeded.values().forEach(base -> {
+            base.leave();
+            replica.life().after(staggerMs(base), () -> retire(base));
+        });
+    }
+
+    /** Unmapping and freeing a base slows reads, so a partition's replicas, and a server's, do it at different times. */
+    private long staggerMs(HostedBase base) {
+        long seed =
+                replica.host().resources().machine().processId() + replica.id().hashCode();
+        return new SplittableRandom(seed)
+                .nextLong(Math.min(LONGEST_STAGGER_MS, base.diskBytes() / BYTES_PER_STAGGER_MS + 1));
+    }
+
+    private void retire(HostedBase base) {
+        base.retire().whenComplete((_, _) -> {
+            retiring.remove(base.push().getId());
             replica.owner().sweepSoon();
-        }));
+        });
+    }
+
+    /** Their files stay on disk. */
+    void close() {
+        byPush.values().forEach(HostedBase::close);
+        retiring.values().forEach(HostedBase::close);
     }
 
     /** The pushes whose bases' files may be open. */
     Set<Long> open() {
-        return Sets.union(byPush.keySet(), retiring);
+        return Sets.union(byPush.keySet(), retiring.keySet());
     }
 
     /** The current version's deltas come first, then those of running pushes, then those of earlier versions. */

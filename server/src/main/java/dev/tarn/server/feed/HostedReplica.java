@@ -212,7 +212,7 @@ final class HostedReplica {
     CompletableFuture<Boolean> close() {
         state.leave();
         openView().ifPresent(Replica::stop);
-        bases.all().forEach(HostedBase::close);
+        bases.close();
         Optional<HostedStream> stream = hostedStream();
         CompletableFuture<Boolean> closed = life.stopThen(host.resources().slowWork(), () -> {
             stream.ifPresent(HostedStream::close);

@@ -90,8 +90,7 @@ final class Upkeep {
                 bytes += stream.diskBytes();
                 stores.add(new Scrub(replica, replica.activity(), (cursor, most) -> {
                     // A version's deltas are closed when it is retired.
-                    FeedChunk chunk =
-                            streamStores(replica).contains(stream) ? stream.readFeed(cursor, most) : null;
+                    FeedChunk chunk = streamStores(replica).contains(stream) ? stream.readFeed(cursor, most) : null;
                     return chunk == null || chunk.to() >= end ? Base.SCRUBBED : chunk.to();
                 }));
             }

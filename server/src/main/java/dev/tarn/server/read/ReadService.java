@@ -245,9 +245,7 @@ public final class ReadService implements GetService {
             if (bytes > group.lane.maxBytes && group.lane != Lane.LARGE) {
                 throw new Postponed(bytes > Lane.WAITING.maxBytes ? Lane.LARGE : Lane.WAITING);
             }
-            // The disk's thread ends all reads, so it does no more than copy.
-            boolean copiesOnly = group.lane == Lane.DISK && !read.hasView();
-            group.cold.fetch(copiesOnly ? then : () -> mayBlock.execute(then));
+            group.cold.fetch(group.lane == Lane.DISK ? exchange::resume : mayBlock, then);
         }
 
         private void end(ReadGroup group, Runnable done) {

@@ -21,6 +21,12 @@ final class CacheShard {
 
     private static final int MAX_ENTRY_PAGES = 1024;
 
+    /**
+     * Once it is full, it takes one in so many of the keys that it lacks. Most of them would be evicted unread, at the
+     * cost of a copy each, and a popular one soon comes again.
+     */
+    private static final int ADMITTED_ONE_IN = 4;
+
     private record Entry(Place place, int firstPage) {}
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the shard.
@@ -35,6 +41,7 @@ final class CacheShard {
     private final int sparePages;
     private int firstFree;
     private int freePages;
+    private int offers;
     private boolean closed;
 
     CacheShard(long bytes, long maxEntries) {
@@ -69,7 +76,7 @@ final class CacheShard {
 
     synchronized void put(long keyHash, Place place, MemorySegment source, long position) {
         int pages = pages(place);
-        if (closed || pages > Math.min(sparePages, freePages)) {
+        if (closed || pages > Math.min(sparePages, freePages) || !admits(keyHash)) {
             return;
         }
         Entry entry = new Entry(place, firstFree);
@@ -82,6 +89,12 @@ final class CacheShard {
     synchronized void close() {
         closed = true;
         arena.close();
+    }
+
+    private boolean admits(long keyHash) {
+        return freePages > 2 * sparePages
+                || ++offers % ADMITTED_ONE_IN == 0
+                || entries.asMap().containsKey(keyHash);
     }
 
     /** Caffeine calls it during a get or a put, and so under the lock. */
