@@ -26,3 +26,6 @@ nightly job.
 A held push is read under a negative version number, through the same read path. That needed no new request on the wire.
 
 A version's age is counted in the controllers' heartbeats. They are never early, so a lost region retires a version late.
+
+A read that failed over into the canary's region was moved to the canary, since that region's servers call it current. The client
+alone can't tell that from a swap that it hasn't heard of. So a request says whether it comes from another region, in one bit.

@@ -13,7 +13,7 @@ A session has one position for each partition, and a reply gives only the positi
 | The cache never replaces an entry with an older one | Wrong after an eviction: a lagging replica refills the key with a value that a session has seen past |
 | **The session remembers which keys its positions came from** | Right whatever the cache has held. Up to 4,096 keys; beyond that, and for tokens, writes and uncached reads, it falls back to the first rule |
 
-We built the last. Servers are still asked for whole partitions' positions, so nothing changed on the wire.
+We built the last, and [went back to the first](client-read-path.md#the-cache) once servers could confirm an entry. Servers are still asked for whole partitions' positions, so nothing changed on the wire.
 
 We first let a session keep that knowledge when it gave out a token. But the token's holder can read another key's newer value
 below the same positions, and hand the token back unchanged; a caller who then keeps the old object is taken back. A history

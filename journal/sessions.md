@@ -65,3 +65,19 @@ and keep the old limit.
 At first a session was tied to a dataset when a read *started*. If the dataset had just been deleted and created
 again, the read restarted on the new one and then refused its own, still empty, session. A read now ties the session
 only when it has an answer.
+
+## A token at 4,500 partitions
+
+A session that had read streamed values in every partition had a token of over 30 KB, for life.
+
+| Option | Why not |
+|---|---|
+| Positions relative to the version's cut | Saves about a third |
+| Drop a position after some time | A replica that is cut off could then take the session back |
+| Record the streams' ends in the control log every few seconds | 4,500 offsets each time, in every node's state |
+| Heartbeats carry a control offset, and servers compare it | Exact, and needs no lag. But it changes the stream, the feed, the store and the request |
+| **Name a control record that was saved after the old writes, and take only answers whose lag covers it** | Chosen. It is all in the client |
+
+In `LargeTokenTest` a session of 200 keys a second on 4,500 partitions passes 10,000 characters, and is then under 1,300. A
+session whose keys were all written in the last 20 s gains nothing. The price is that a new client can't tell how long ago that
+record was saved, and so needs an answer that is fresher than its own start.

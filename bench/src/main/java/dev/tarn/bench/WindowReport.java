@@ -1,6 +1,7 @@
 package dev.tarn.bench;
 
 import java.util.Locale;
+import org.HdrHistogram.Histogram;
 
 /**
  * The figures of one window. Latency runs from when a request was due, and a failed or wrong read counts as a minute.
@@ -31,6 +32,17 @@ public record WindowReport(
 
     public static final String HEADING = "from s     keys/s  p50 ms  p99 ms p99.9 ms failed wrong lag ms"
             + " server ns/key client ns/key writes/s save p99 readable p99";
+
+    /** Of a window of single-key reads that no {@link Load} made. */
+    public static WindowReport ofSingleReads(Histogram micros, long wrong, long serverCpuNanos, long clientCpuNanos) {
+        Window window = new Window();
+        window.readMicros.add(micros);
+        window.keys.add(micros.getTotalCount());
+        window.wrongReads.add(wrong);
+        window.serverCpuNanos = serverCpuNanos;
+        window.clientCpuNanos = clientCpuNanos;
+        return window.report(0, Load.WINDOW_SECONDS);
+    }
 
     public String line() {
         return String.format(

@@ -11,9 +11,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "savings", description = "Measure what compression or the client's cache saves a server. Linux only.")
+@Command(
+        name = "savings",
+        description =
+                "Measure what compression or the client's cache saves a server, or what a client costs. Linux only.")
 final class SavingsBenchCommand extends Subcommand {
-    @Parameters(paramLabel = "compression|cache", description = "What to measure.")
+    @Parameters(paramLabel = "compression|cache|client", description = "What to measure.")
     private Savings.Kind kind;
 
     @Option(names = "--seed", paramLabel = "N", description = "Decides the data and the requests. Default: 1.")

@@ -4,11 +4,14 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Corpus;
+import dev.tarn.bench.Cpu;
 import dev.tarn.bench.Load;
 import dev.tarn.bench.Target;
 import dev.tarn.bench.TarnTarget;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
+import dev.tarn.client.RawDataset;
+import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
 import dev.tarn.protocol.config.ClusterConfig;
 import java.io.IOException;
@@ -16,16 +19,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 
 /** What compression and the client's cache save one server on one core, at one rate with and without. Linux only. */
 public final class Savings {
     public enum Kind {
         COMPRESSION,
-        CACHE
+        CACHE,
+        /** What reads cost the client itself, with and without the values that it holds. */
+        CLIENT
     }
 
     private static final long CACHE_BYTES = 256 << 20;
@@ -85,6 +94,7 @@ public final class Savings {
             switch (kind) {
                 case COMPRESSION -> savings.compression();
                 case CACHE -> savings.cache();
+                case CLIENT -> savings.client();
             }
             return savings.rows;
         } finally {
@@ -120,6 +130,51 @@ public final class Savings {
             measure("100x1KB, cache", batches, cached);
             measure("1x1KB, no cache", singles, plain);
             measure("1x1KB, cache", singles, cached);
+        }
+    }
+
+    private void client() {
+        Workload skewed = workload(500_000, 1024, 100, 800_000, 0);
+        try (TarnTarget sent = connectOne(false);
+                TarnTarget held = connectOne(true);
+                TarnClient blocking = TarnClient.connect(config, PinnedCluster.REGION)) {
+            sent.create(0);
+            sent.push(new Corpus(skewed), 1);
+            warmUp(skewed, sent, held);
+            measure("100x1KB, every value sent", skewed, sent);
+            measure("100x1KB, values held", skewed, held);
+            measureBlocking(blocking.raw("values"), new Corpus(skewed));
+        }
+    }
+
+    private TarnTarget connectOne(boolean holdValues) {
+        TarnTarget.holdValues(holdValues);
+        return new TarnTarget(config, PinnedCluster.REGION, "values", 1, List.of(server));
+    }
+
+    /** One thread gets random keys, one after another. The first window is the warm-up. */
+    private void measureBlocking(RawDataset dataset, Corpus corpus) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int window = 0; window < 2; window++) {
+            Histogram micros = new Histogram(2);
+            long wrong = 0;
+            double bytes = -Meters.sum(server, "tarn_read_bytes_total");
+            long serverNanos = -Cpu.nanosOf(List.of(server));
+            long clientNanos = -Cpu.nanosOf(ProcessHandle.current());
+            long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Load.WINDOW_SECONDS);
+            for (long startNanos = System.nanoTime(); startNanos < endNanos; startNanos = System.nanoTime()) {
+                int number = random.nextInt(corpus.keys());
+                byte[] value = dataset.get(Corpus.key(number)).value();
+                micros.recordValue((System.nanoTime() - startNanos) / 1000);
+                wrong += Arrays.equals(value, corpus.value(number, 1)) ? 0 : 1;
+            }
+            clientNanos += Cpu.nanosOf(ProcessHandle.current());
+            serverNanos += Cpu.nanosOf(List.of(server));
+            bytes += Meters.sum(server, "tarn_read_bytes_total");
+            if (window > 0 || wrong > 0) {
+                WindowReport report = WindowReport.ofSingleReads(micros, wrong, serverNanos, clientNanos);
+                rows.add(new Row("1x1KB, blocking", report, 1, Math.round(bytes / report.reads())));
+            }
         }
     }
 
