@@ -30,4 +30,9 @@ The price is a thinner margin. While a node sits out, the loss of another region
 ## What I got wrong
 
 I first called a benched node back when Kafka showed a partition short of copies. That came 6.5 s after a region's death, behind an
-election and a session's timeout. The supervisor's own calls know after 1.4 s.
+election and a session's timeout. The supervisor's own calls know after 1.4 s. They also let a new leader of the quorum fence a
+lost region at once, where Kafka starts every broker's session anew. With both, that pause fell from 12.2 s to 4.8 s.
+
+I took the brokers for the whole problem. Writes had recovered from a cut link, and a push still took 28 s: its clients allow a
+request 15 s, and spent that twice on a broker that they couldn't reach. They now drop a connection on which no byte has moved for
+3 s, and the push took 9 s.

@@ -80,7 +80,7 @@ final class Appender implements AutoCloseable {
         this.halts = halts;
         this.lane = lane;
         this.producers = producers;
-        stalls = new StallWatch(lane);
+        stalls = new StallWatch();
         deadlines = new Deadlines(lane);
         this.pacer = pacer;
         thread = Threads.daemon("tarn-log-append-" + lane, this::run);

@@ -25,6 +25,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** Makes every Kafka client that talks to the log. Making one looks up host names, so it may block. */
 public final class KafkaClients {
     private static final int ADMIN_TIMEOUT_MS = 15_000;
+    private static final long BULK_SILENCE_MS = 3_000;
     private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
 
     private final ClusterConfig cluster;
@@ -120,6 +121,10 @@ public final class KafkaClients {
     private Map<String, Object> common(Lane lane) {
         Map<String, Object> settings = new HashMap<>();
         settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, lane.requestTimeoutMs);
+        if (lane == Lane.BULK) {
+            // Its requests may take long, but only while bytes move. So a silent broker is given up sooner.
+            settings.put(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG, BULK_SILENCE_MS);
+        }
         settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, 1000);
         settings.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, 1500);
         settings.put(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, 50);

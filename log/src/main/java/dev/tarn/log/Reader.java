@@ -33,6 +33,7 @@ final class Reader implements AutoCloseable {
     private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
     private final Semaphore demand = new Semaphore(0);
     private final long busyNanos;
+    private final boolean keepsIdle;
     private final Thread thread;
     private volatile boolean closed;
     private volatile @Nullable Fetcher fetcher;
@@ -40,6 +41,8 @@ final class Reader implements AutoCloseable {
 
     Reader(Lane lane, Supplier<Fetcher> fetchers) {
         this.fetchers = fetchers;
+        // Between pushes it would only connect again and again.
+        keepsIdle = lane != Lane.BULK;
         busyNanos = TimeUnit.MILLISECONDS.toNanos(lane.busyMs);
         thread = Threads.daemon("tarn-log-read-" + lane, this::run);
         thread.start();
@@ -83,7 +86,7 @@ final class Reader implements AutoCloseable {
         try (Fetcher opened = fetchers.get()) {
             fetcher = opened;
             demand.drainPermits();
-            while (!closed) {
+            while (!closed && (keepsIdle || !cursors.isEmpty())) {
                 List<KafkaCursor> open = List.copyOf(cursors.values());
                 opened.poll(open, wanted(open), POLL);
             }

@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import org.apache.kafka.metadata.BrokerRegistration;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Set;
@@ -24,6 +25,17 @@ public final class BenchingController extends ControllerServer {
 
     void bench(Set<Integer> brokers) {
         benched = brokers;
+    }
+
+    /** At once. The broker's own next heartbeat undoes it, unless it is benched. */
+    void fence(BrokerRegistration broker) {
+        var unused = controller()
+                .processBrokerHeartbeat(
+                        Leaders.CONTEXT,
+                        new BrokerHeartbeatRequestData()
+                                .setBrokerId(broker.id())
+                                .setBrokerEpoch(broker.epoch())
+                                .setWantFence(true));
     }
 
     @Override

@@ -26,7 +26,7 @@ record Leaders(Controller controller, MetadataImage image) {
     /** Kafka takes 10,000 changes in a request. The rest are left to the next call. */
     private static final int MOST = 5_000;
 
-    private static final ControllerRequestContext CONTEXT =
+    static final ControllerRequestContext CONTEXT =
             new ControllerRequestContext(new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
 
     private record Move(String topic, int partition, PartitionRegistration state, int leader) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -67,6 +68,7 @@ public final class Supervisor implements AutoCloseable {
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
     private int resignedEpoch = -1;
+    private int sweptEpoch = -1;
 
     public Supervisor(
             KafkaLayout layout, NodeConfig self, Transport transport, Supplier<Optional<? extends Supervised>> kafka) {
@@ -139,7 +141,8 @@ public final class Supervisor implements AutoCloseable {
     private void judge() {
         Map<NodeConfig, LogVitals> heard = probes.heard();
         heard.put(self, vitals());
-        Verdict verdict = verdicts.judge(new Survey(regions, heard), nowMs());
+        Survey survey = new Survey(regions, heard);
+        Verdict verdict = verdicts.judge(survey, nowMs());
         Supervised running = kafka.get().orElse(null);
         BenchingController voter = running == null ? null : running.voter().orElse(null);
         if (running == null || voter == null) {
@@ -164,9 +167,20 @@ public final class Supervisor implements AutoCloseable {
             resignedEpoch = epoch.get();
             actions.increment();
             running.resign(resignedEpoch);
+        } else if (epoch.get() > sweptEpoch && voter.controller().isActive()) {
+            sweptEpoch = epoch.get();
+            fenceLostRegions(voter, image, survey.connected());
         } else if (election.isDone()) {
             placeLeaders(new Leaders(voter.controller(), image), verdict.hub());
         }
+    }
+
+    /** A new leader would give every broker a whole session, even those that fell silent with the old one. */
+    private void fenceLostRegions(BenchingController voter, MetadataImage image, List<String> connected) {
+        layout.brokers().stream()
+                .filter(node -> connected.contains(self.region()) && !connected.contains(node.region()) && probes.isGone(node))
+                .flatMap(node -> Stream.ofNullable(image.cluster().broker(KafkaLayout.brokerId(node))))
+                .forEach(voter::fence);
     }
 
     /** A failure needs no handling: the next round starts from what has come of it. */
