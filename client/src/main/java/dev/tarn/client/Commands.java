@@ -78,6 +78,7 @@ final class Commands {
         private final long deadlineMs;
         private final CompletableFuture<Long> offset;
         private int attempts;
+        private int passed;
         private long callTimeoutMs = FIRST_CALL_TIMEOUT_MS;
 
         Submission(Call call, List<String> controllers, long deadlineMs, CompletableFuture<Long> offset) {
@@ -87,7 +88,7 @@ final class Commands {
             this.offset = offset;
         }
 
-        void send() {
+        synchronized void send() {
             if (controllers.isEmpty()) {
                 offset.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "The cluster has no controller"));
             }
@@ -95,17 +96,22 @@ final class Commands {
                 return;
             }
             String address = controllers.get(attempts++ % controllers.size());
-            long timeoutMs = Math.max(1, Math.min(callTimeoutMs, deadlineMs - loop.nowMs()));
-            var unused = transport.call(address, call, timeoutMs).whenComplete((reply, failure) -> {
-                if (failure == null) {
-                    offset.complete(reply.getCommandOffset());
-                } else {
-                    onFailure(TarnException.from(failure));
-                }
-            });
+            int attempt = attempts;
+            // The call stays open while the next is tried, since a controller may need long for a command.
+            Loop.Timer slow = loop.schedule(callTimeoutMs, () -> tryNext(attempt));
+            var unused = transport
+                    .call(address, call, Math.max(1, deadlineMs - loop.nowMs()))
+                    .whenComplete((reply, failure) -> {
+                        slow.cancel();
+                        if (failure == null) {
+                            offset.complete(reply.getCommandOffset());
+                        } else {
+                            onFailure(attempt, TarnException.from(failure));
+                        }
+                    });
         }
 
-        private void onFailure(TarnException failure) {
+        private void onFailure(int attempt, TarnException failure) {
             ErrorCode code = failure.code();
             if (code != ErrorCode.UNAVAILABLE && code != ErrorCode.OUTCOME_UNKNOWN && code != ErrorCode.OVERLOADED) {
                 offset.completeExceptionally(failure);
@@ -114,7 +120,18 @@ final class Commands {
                         ErrorCode.OUTCOME_UNKNOWN,
                         "No controller confirmed the change in time. The last failure was: " + failure.getMessage(),
                         failure));
-            } else if (attempts % controllers.size() == 0) {
+            } else {
+                tryNext(attempt);
+            }
+        }
+
+        /** Once for each attempt, whether it fails or is slow first. */
+        private synchronized void tryNext(int attempt) {
+            if (attempt <= passed) {
+                return;
+            }
+            passed = attempt;
+            if (attempts % controllers.size() == 0) {
                 callTimeoutMs = Math.min(TIMEOUT_MS, 2 * callTimeoutMs);
                 loop.schedule(PAUSE_MS, this::send);
             } else {

@@ -108,23 +108,21 @@ final class StreamEnds {
         LogAdmin admin = world.admin();
         Topic batch = Topic.batch(dataset.getId(), push.getPushId());
         return admin.create(batch, offsets.size(), push.getRegion())
-                .thenCompose(_ -> admin.currentEnds(Topic.stream(dataset.getId()), partitions, batch))
-                .handleAsync(
-                        (ends, failure) -> {
-                            if (failure != null) {
-                                throw unknown(partitions, TarnException.from(failure));
-                            }
-                            IntStream.range(0, ends.size()).forEach(i -> setProven(partitions.get(i), ends.get(i)));
-                            return null;
-                        },
+                .thenCompose(_ -> admin.currentEnds(Topic.stream(dataset.getId()), partitions, batch)
+                        .exceptionally(failure -> {
+                            throw unknown(partitions, TarnException.from(failure));
+                        }))
+                .thenAcceptAsync(
+                        ends -> IntStream.range(0, ends.size()).forEach(i -> setProven(partitions.get(i), ends.get(i))),
                         world.loop());
     }
 
+    /** It has outlasted a failover, so another controller would do no better. */
     private static TarnException unknown(List<Integer> partitions, TarnException cause) {
         return cause.code() != ErrorCode.UNAVAILABLE
                 ? cause
                 : new TarnException(
-                        ErrorCode.UNAVAILABLE,
+                        ErrorCode.CONFLICT,
                         "The push has no cut: the stream saves nothing in partitions "
                                 + partitions.stream().limit(PARTITIONS_NAMED).toList()
                                 + ", and no copy at hand can prove where they end. Bring their log nodes back, or push"

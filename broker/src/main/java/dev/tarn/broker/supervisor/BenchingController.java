@@ -1,6 +1,5 @@
 package dev.tarn.broker.supervisor;
 
-import org.apache.kafka.metadata.BrokerRegistration;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Set;
@@ -8,6 +7,7 @@ import kafka.server.ControllerServer;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.controller.Controller;
+import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.KafkaConfigSchema;
 import org.apache.kafka.metadata.bootstrap.BootstrapMetadata;
 

@@ -1,6 +1,5 @@
 package dev.tarn.broker.supervisor;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -26,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
@@ -178,7 +178,8 @@ public final class Supervisor implements AutoCloseable {
     /** A new leader would give every broker a whole session, even those that fell silent with the old one. */
     private void fenceLostRegions(BenchingController voter, MetadataImage image, List<String> connected) {
         layout.brokers().stream()
-                .filter(node -> connected.contains(self.region()) && !connected.contains(node.region()) && probes.isGone(node))
+                .filter(node ->
+                        connected.contains(self.region()) && !connected.contains(node.region()) && probes.isGone(node))
                 .flatMap(node -> Stream.ofNullable(image.cluster().broker(KafkaLayout.brokerId(node))))
                 .forEach(voter::fence);
     }

@@ -28,6 +28,8 @@ public final class LogWatch {
         usualFromMs = run.nowMs();
         run.sleep(run.fullOrShort(20_000, 3_000));
         usualToMs = run.nowMs();
+        // The last of them must end before any fault.
+        run.sleep(SHORT_LIMIT_MS);
     }
 
     /** Call it as a fault begins. From 10 s on, these regions must save at no more than twice their usual p99. */

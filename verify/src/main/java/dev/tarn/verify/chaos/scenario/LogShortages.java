@@ -11,6 +11,7 @@ import dev.tarn.verify.chaos.LogWatch;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.history.Keys;
 import dev.tarn.verify.history.Promise;
+import dev.tarn.verify.traffic.RecordedPush.Moment;
 import dev.tarn.verify.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ final class LogShortages {
     static void regionAndNode(Run run) {
         String lost = run.any(REGIONS);
         String home = Run.otherRegions(lost).getFirst();
+        Moment beforeStall = Moment.byClock(run.nowMs());
         long lostMs = run.nowMs();
         run.loseRegion(lost);
         Regions.awaitWrites(run, lostMs, 10_000);
@@ -43,10 +45,12 @@ final class LogShortages {
         run.demand().within("A new client's command works", LogWatch.RECOVERY_MS, _ -> commandMs);
         run.sleep(LogWatch.RECOVERY_MS);
         long fromMs = run.nowMs();
+        String early = outcome(run, run.startPush(home, beforeStall));
+        run.demand().that("A push as of an earlier time is served", early.isEmpty(), early);
         String pushed = outcome(run, run.startPush(home));
         run.demand()
                 .that(
-                        "A push is served, or refused for want of a stalled partition's end",
+                        "One as of now is served, or refused for want of a stalled partition's end",
                         pushed.isEmpty() || pushed.contains("no copy at hand can prove"),
                         pushed.isEmpty() ? "served" : pushed);
         run.sleep(2L * Log.STREAM_PATIENCE_MS);
