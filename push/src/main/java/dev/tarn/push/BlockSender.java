@@ -36,6 +36,10 @@ final class BlockSender {
         return send;
     }
 
+    synchronized boolean hasRoom() {
+        return bytesInFlight < windowBytes;
+    }
+
     /** Fails all blocks that have not been sent yet, and all later ones. */
     void stop(TarnException reason) {
         stopped = reason;

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskWriter {
     private static final CompletableFuture<Void> ROOM = CompletableFuture.completedFuture(null);
 
+    /** A builder's array is up to twice its content, so the blocks that are being filled take a quarter of the buffer. */
+    private static final int BLOCKS_PER_SHARE = 8;
+
     private final BlockSender sender;
     private final KeyPlacement placement;
     private final Coding coding;
@@ -36,6 +39,9 @@ public final class TaskWriter {
     private final @Nullable BlockBuilder[] blocks;
     /** Each guards the block of its partition. */
     private final Object[] locks;
+
+    /** Guarded by itself. */
+    private final Runs runs;
 
     private final AtomicLongArray endOffsets;
     /** Blocks that aren't saved yet, plus one until {@link #finish}. */
@@ -68,20 +74,20 @@ public final class TaskWriter {
         this.coding = target.coding();
         this.sender = sender;
         this.attempt = attempt;
-        // Blocks shrink as partitions grow in number. A builder's array is up to twice its content.
-        this.blockBytes = bufferBytes / partitions / 2;
+        this.blockBytes = bufferBytes / partitions / BLOCKS_PER_SHARE;
+        this.runs = new Runs(bufferBytes * 3 / 4);
         this.blocks = new BlockBuilder[target.partitions()];
         this.locks = Stream.generate(Object::new).limit(blocks.length).toArray();
         this.endOffsets = new AtomicLongArray(target.partitions());
     }
 
     /**
-     * How many writers some threads should share, within one budget of memory. The log syncs each block, so with many
-     * partitions a few writers with full blocks beat one for each thread.
+     * How many writers some threads should share, within one budget of memory. The log syncs each run, so with many
+     * partitions a few writers with long runs beat one for each thread.
      */
     public static int writersFor(int threads, int partitions, long bufferBytes) {
-        long withFullBlocks = bufferBytes / partitions / 2 / BlockBuilder.TARGET_BYTES;
-        return (int) Math.max(1, Math.min(threads, withFullBlocks));
+        long withLongRuns = bufferBytes / partitions / Runs.LONGEST_BYTES;
+        return (int) Math.max(1, Math.min(threads, withLongRuns));
     }
 
     /** Adds an entry, and waits while the log is behind. */
@@ -111,29 +117,55 @@ public final class TaskWriter {
             block = new BlockBuilder(attempt);
             blocks[partition] = block;
         }
-        CompletableFuture<Void> room = block.fits(key, stored) ? ROOM : send(partition, block);
+        CompletableFuture<Void> room = block.fits(key, stored) ? ROOM : queue(partition, block);
         block.add(key, stored);
         boolean full = block.size() >= Math.min(blockBytes, BlockBuilder.TARGET_BYTES);
-        return full ? send(partition, block) : room;
+        return full ? queue(partition, block) : room;
     }
 
     /** Sends what is left, and completes once every block is saved. */
     public CompletableFuture<TaskResult> finish() {
         checkState(!finished, "The task is finished");
         finished = true;
-        for (int partition = 0; partition < blocks.length; partition++) {
-            BlockBuilder block = blocks[partition];
-            if (block != null && !block.isEmpty()) {
-                send(partition, block);
+        synchronized (runs) {
+            for (int partition = 0; partition < blocks.length; partition++) {
+                BlockBuilder block = blocks[partition];
+                if (block != null && !block.isEmpty()) {
+                    runs.add(partition, block.finish());
+                }
+            }
+            while (!runs.isEmpty()) {
+                send(runs.takeLongest());
             }
         }
         countSaved();
         return allSaved.thenApply(unused -> result());
     }
 
-    private CompletableFuture<Void> send(int partition, BlockBuilder block) {
+    /** Blocks gather only while the log is behind. */
+    private CompletableFuture<Void> queue(int partition, BlockBuilder builder) {
+        byte[] block = builder.finish();
+        CompletableFuture<Void> room = ROOM;
+        synchronized (runs) {
+            runs.add(partition, block);
+            while (runs.isFull() || (!runs.isEmpty() && sender.hasRoom())) {
+                room = send(runs.takeLongest());
+            }
+        }
+        return room;
+    }
+
+    private CompletableFuture<Void> send(Runs.Run run) {
+        CompletableFuture<Void> admitted = ROOM;
+        for (byte[] block : run.blocks) {
+            admitted = send(run.partition, block);
+        }
+        return admitted;
+    }
+
+    private CompletableFuture<Void> send(int partition, byte[] block) {
         unsaved.incrementAndGet();
-        BlockSender.Send send = sender.send(partition, block.finish());
+        BlockSender.Send send = sender.send(partition, block);
         send.saved().whenComplete((offset, failure) -> {
             if (failure == null) {
                 endOffsets.accumulateAndGet(partition, offset + 1, Math::max);

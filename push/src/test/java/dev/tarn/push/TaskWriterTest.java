@@ -74,7 +74,7 @@ class TaskWriterTest {
 
     @Test
     void threadsShareAWriterSoThatManyPartitionsGetFewBlocks() {
-        assertThat(TaskWriter.writersFor(32, 12, 512 << 20)).isEqualTo(32);
+        assertThat(TaskWriter.writersFor(32, 12, 2L << 30)).isEqualTo(32);
         assertThat(TaskWriter.writersFor(32, 1024, 512 << 20)).isOne();
 
         PushTarget target = new PushTarget(1, 2, 1024);
@@ -89,6 +89,20 @@ class TaskWriterTest {
                         .singleElement()
                         .satisfies(record -> assertThat(Block.parse(record).totals())
                                 .isEqualTo(BlockTotals.of(manifest.getPartitions(partition)))));
+    }
+
+    @Test
+    void aLogThatIsBehindGetsEachPartitionsBlocksInLongRuns() {
+        int partitions = 64;
+        TaskWriter task = new TaskWriter(log, new PushTarget(1, 2, partitions), 1, 8 << 20);
+        for (int key = 0; key < 400_000; key++) {
+            log.answerUntil(task.putAsync(Ints.toByteArray(key), new byte[200]));
+        }
+        Manifest manifest =
+                TaskResult.manifest(new PushTarget(1, 2, partitions), List.of(log.answerUntil(task.finish())));
+        assertThat(States.keys(manifest)).isEqualTo(400_000);
+        // The buffer is half of the memory, and an even share of it is 64 KiB.
+        assertThat(States.bytes(manifest) / log.runs).isGreaterThan(48 << 10);
     }
 
     @Test
@@ -137,6 +151,10 @@ class TaskWriterTest {
 
         final Map<Integer, List<byte[]>> saved = new HashMap<>();
         final Queue<Answer> answers = new ArrayDeque<>();
+        /** Of appends in a row to one partition. */
+        int runs;
+
+        private int lastPartition = -1;
 
         <T> T answerUntil(CompletableFuture<T> done) {
             while (!done.isDone()) {
@@ -148,6 +166,8 @@ class TaskWriterTest {
 
         @Override
         public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
+            runs += partition == lastPartition ? 0 : 1;
+            lastPartition = partition;
             List<byte[]> records = saved.computeIfAbsent(partition, unused -> new ArrayList<>());
             Answer answer = new Answer(new CompletableFuture<>(), records.size());
             records.add(value);

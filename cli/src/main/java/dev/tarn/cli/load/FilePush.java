@@ -116,9 +116,12 @@ public final class FilePush {
     }
 
     private List<TaskResult> write(Input input, long bytes, DatasetCodec codec) throws IOException {
-        long bufferBytes = Runtime.getRuntime().maxMemory() / 8;
-        int count = TaskWriter.writersFor(threads, job.target().partitions(), bufferBytes);
-        List<TaskWriter> tasks = Stream.generate(() -> job.newTask(bufferBytes / count))
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long bufferBytes = heapBytes / 8;
+        // A small heap has little left beside the readers and the log's client.
+        long blockBytes = Math.max(bufferBytes, (heapBytes - (256 << 20)) / 4);
+        int count = TaskWriter.writersFor(threads, job.target().partitions(), blockBytes);
+        List<TaskWriter> tasks = Stream.generate(() -> job.newTask(blockBytes / count))
                 .limit(count)
                 .toList();
         List<TaskWriter> byThread =
