@@ -53,5 +53,5 @@ seldom read shows everything at once.
 
 ## Not built
 
-Naming a new version late, flat look-ups, a loop of our own, and finished files for pushes. `HotKeys` and `SharedRead` stay:
-confirming a value saves bytes but no message, and a single hot key is bound by messages.
+Flat look-ups, a loop of our own, and finished files for pushes. [The client's read path](client-read-path.md) has naming a new
+version late, and why hot keys still share reads.

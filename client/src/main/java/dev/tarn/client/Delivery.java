@@ -104,6 +104,6 @@ final class Delivery {
             // Throws if another dataset has taken the session meanwhile.
             session.observe(dataset, answers.version, batch.partitions, answers.positions);
         }
-        request.complete(values, batch.keys.length);
+        request.complete(values, batch.keys.length, loop.nowNanos());
     }
 }

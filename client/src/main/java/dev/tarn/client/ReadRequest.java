@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * A batch-get, as its caller asked for it.
  *
  * @param shape gives the values the form that the caller wants
- * @param startNanos for the metrics alone. Decisions take their time from a loop
  */
 record ReadRequest<R>(
         String dataset,
@@ -26,10 +25,10 @@ record ReadRequest<R>(
         long startNanos) {
 
     /** Each end is counted first, so that a caller who has its result finds it in the metrics. */
-    void complete(ValueViews values, int distinctKeys) {
+    void complete(ValueViews values, int distinctKeys, long nowNanos) {
         R shaped = shape.apply(values);
         if (!result.isDone()) {
-            meters.answered(distinctKeys, values.lagMs(), System.nanoTime() - startNanos);
+            meters.answered(distinctKeys, values.lagMs(), nowNanos - startNanos);
             result.complete(shaped);
         }
     }

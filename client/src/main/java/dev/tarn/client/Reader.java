@@ -93,7 +93,7 @@ final class Reader implements ReadSource {
                 shape,
                 new CompletableFuture<>(),
                 metersOf(name),
-                System.nanoTime());
+                loop.nowNanos());
         if (options.cache() != null && options.cache().owner != this) {
             request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
         } else if (blocking && isOnALane()) {

@@ -47,6 +47,12 @@ class ReadMetricsTest {
     }
 
     @Test
+    void timesEachReadFromItsCall() {
+        cluster.nodes("east").forEach(node -> node.delayMs = 3);
+        assertThat(read(5, ReadOptions.DEFAULT).latencyMs(0.5)).isEqualTo(5);
+    }
+
+    @Test
     void unknownNamesShareOneEntry() {
         for (String name : new String[] {"a", "b"}) {
             cluster.assertFails(client.raw(name).getAllAsync(keys(1), ReadOptions.DEFAULT), ErrorCode.NOT_FOUND);

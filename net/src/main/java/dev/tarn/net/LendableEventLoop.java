@@ -127,6 +127,8 @@ final class LendableEventLoop extends AbstractScheduledEventExecutor implements 
         turnStartNanos = NEVER;
         leave();
         while (true) {
+            // Left set by a caller's callback, it would keep this thread from parking.
+            Thread.interrupted();
             long nowNanos = ticker().nanoTime();
             long seenDueNanos = dueNanos;
             if ((hasWork() || nowNanos >= seenDueNanos) && runner.compareAndSet(null, thread)) {

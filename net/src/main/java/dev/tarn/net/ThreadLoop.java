@@ -41,6 +41,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public long nowNanos() {
+        return System.nanoTime() - ORIGIN_NANOS;
+    }
+
+    @Override
     public void execute(Runnable task) {
         thread.execute(() -> run(task));
     }

@@ -10,6 +10,11 @@ public interface Loop extends Executor {
     /** Milliseconds from an arbitrary origin. Any thread may ask. */
     long nowMs();
 
+    /** The same clock, as finely as it is known. For metrics. */
+    default long nowNanos() {
+        return nowMs() * 1_000_000;
+    }
+
     Timer schedule(long delayMs, Runnable task);
 
     /** Runs the task now, and then again each period after it ends, even if it throws. */
