@@ -42,7 +42,7 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
                 machine,
-                ClockWitness.of(loop, cluster.nodes(Role.LOG), live.transport()));
+                ClockWitness.of(loop, cluster.nodes(Role.LOG), machine.processId(), live.transport()));
     }
 
     /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */

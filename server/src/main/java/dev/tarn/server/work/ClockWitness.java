@@ -10,7 +10,6 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +38,13 @@ public final class ClockWitness {
         this.source = source;
     }
 
-    public static ClockWitness of(Loop loop, List<NodeConfig> logNodes, Transport transport) {
+    /** @param first is random, so that servers ask different nodes */
+    public static ClockWitness of(Loop loop, List<NodeConfig> logNodes, long first, Transport transport) {
         if (logNodes.isEmpty()) {
             return new ClockWitness(loop, null);
         }
         Call call =
                 Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
-        int first = ThreadLocalRandom.current().nextInt(logNodes.size());
         return new ClockWitness(loop, failures -> {
             NodeConfig node = logNodes.get(Math.floorMod(first + failures, logNodes.size()));
             return transport
