@@ -41,6 +41,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,8 @@ import org.slf4j.LoggerFactory;
 public final class BrokerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    /** Syncs that wait together share one commit of the file system's journal. */
+    private static final int SYNCS_AT_ONCE = 64;
 
     private final ClusterConfig cluster;
     private final NodeConfig node;
@@ -75,7 +79,7 @@ public final class BrokerNode implements RunningNode {
     private volatile @Nullable KafkaRunner runner;
     private volatile boolean closed;
 
-    private BrokerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
+    private BrokerNode(ClusterConfig cluster, NodeConfig node, Executor syncs) throws IOException {
         this.cluster = cluster;
         this.node = node;
         layout = new KafkaLayout(cluster);
@@ -102,6 +106,7 @@ public final class BrokerNode implements RunningNode {
                 copies,
                 peers,
                 health,
+                new Syncer(syncs),
                 () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
@@ -130,9 +135,14 @@ public final class BrokerNode implements RunningNode {
 
     /** Returns at once. A failure to start Kafka ends the process, as Kafka's own fatal errors do. */
     public static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
+        ThreadFactory threads = Thread.ofPlatform().name("tarn-log-sync").daemon().factory();
+        return start(cluster, node, metrics, Executors.newFixedThreadPool(SYNCS_AT_ONCE, threads));
+    }
+
+    static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics, Executor syncs) {
         BrokerNode broker;
         try {
-            broker = new BrokerNode(cluster, node);
+            broker = new BrokerNode(cluster, node, syncs);
         } catch (IOException failure) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Can't use " + node.dir() + ": " + failure, failure);
         }

@@ -118,8 +118,8 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Returns once the broker has registered and serves. */
-    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules) {
-        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules);
+    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules, Syncer syncer) {
+        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules, syncer);
         broker = started;
         started.startup();
     }

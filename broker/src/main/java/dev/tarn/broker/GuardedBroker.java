@@ -11,6 +11,10 @@ import java.util.concurrent.ScheduledFuture;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.SharedServer;
+import kafka.server.ReplicaManager;
+import java.util.Properties;
+import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
@@ -38,15 +42,18 @@ final class GuardedBroker extends BrokerServer {
 
     private final OptionalLong wholeSince;
     private final Rules rules;
+    private final Syncer syncer;
+    private volatile @Nullable ReplicaManager replication;
 
     /**
      * @param wholeSince the broker epoch since which the disk has lost nothing. Without one, Kafka stops counting on the
      *     broker's copies until they have caught up
      */
-    GuardedBroker(SharedServer shared, OptionalLong wholeSince, Rules rules) {
+    GuardedBroker(SharedServer shared, OptionalLong wholeSince, Rules rules, Syncer syncer) {
         super(shared);
         this.wholeSince = wholeSince;
         this.rules = rules;
+        this.syncer = syncer;
     }
 
     @Override
@@ -64,6 +71,31 @@ final class GuardedBroker extends BrokerServer {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    /** Kafka makes its own as it starts, and then only ever asks for it here. */
+    @Override
+    @SuppressWarnings("NullAway") // As Kafka's own, it is null until then.
+    public ReplicaManager replicaManager() {
+        if (replication == null && super.replicaManager() != null) {
+            synchronized (syncer) {
+                if (replication == null) {
+                    super.replicaManager().removeMetrics();
+                    replication = new SyncedReplication(this, super.replicaManager(), syncer);
+                }
+            }
+        }
+        return replication;
+    }
+
+    /** Where no save can be made without a follower, the {@link Syncer} takes the place of a sync with each append. */
+    private Properties withoutSyncs(String topic, Properties settings) {
+        Properties changed = new Properties();
+        changed.putAll(settings);
+        if (KafkaFiles.isGuarded(topic) && config().getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG) > 1) {
+            changed.setProperty(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE));
+        }
+        return changed;
     }
 
     /** For an operator who has given the records up. */
@@ -118,7 +150,7 @@ final class GuardedBroker extends BrokerServer {
             super(
                     config.logDirs().stream().map(File::new).toList(),
                     List.of(),
-                    metadataCache(),
+                    resource -> withoutSyncs(resource.name(), metadataCache().config(resource)),
                     stock.initialDefaultConfig(),
                     new CleanerConfig(config),
                     config.numRecoveryThreadsPerDataDir(),
@@ -147,11 +179,26 @@ final class GuardedBroker extends BrokerServer {
         public void truncateTo(Map<TopicPartition, Long> offsets, boolean isFuture) {
             offsets.forEach(
                     (partition, offset) -> getLog(partition).ifPresent(log -> rules.checkTruncation(log, offset)));
-            super.truncateTo(offsets, isFuture);
+            offsets.forEach((partition, offset) ->
+                    truncating(partition, () -> super.truncateTo(Map.of(partition, offset), isFuture)));
+        }
+
+        @Override
+        public void truncateFullyAndStartAt(TopicPartition partition, long offset, boolean isFuture, Optional<Long> start) {
+            truncating(partition, () -> super.truncateFullyAndStartAt(partition, offset, isFuture, start));
         }
 
         void truncateAnyway(TopicPartition partition, long offset) {
-            super.truncateTo(Map.of(partition, offset), false);
+            truncating(partition, () -> super.truncateTo(Map.of(partition, offset), false));
+        }
+
+        private void truncating(TopicPartition partition, Runnable truncation) {
+            getLog(partition).ifPresentOrElse(log -> syncer.truncating(log, truncation), truncation);
+        }
+
+        @Override
+        public void updateTopicConfig(String topic, Properties settings, boolean tiered, boolean wasTiered) {
+            super.updateTopicConfig(topic, withoutSyncs(topic, settings), tiered, wasTiered);
         }
 
         /** Kafka syncs a new log's files and folder, but not the folder's own entry. */

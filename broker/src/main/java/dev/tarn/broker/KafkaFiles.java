@@ -93,7 +93,11 @@ final class KafkaFiles {
 
     /** Other programs' topics are left to Kafka. They may be compacted, which would look like lost records. */
     static boolean isGuarded(TopicPartition partition) {
-        return partition.topic().startsWith("tarn-");
+        return isGuarded(partition.topic());
+    }
+
+    static boolean isGuarded(String topic) {
+        return topic.startsWith("tarn-");
     }
 
     CopyFolder copy(TopicPartition partition) {

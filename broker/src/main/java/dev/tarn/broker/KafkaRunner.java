@@ -1,5 +1,8 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Maps;
+import dev.tarn.broker.copy.Inventory;
+import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerMetadata;
@@ -93,7 +96,8 @@ final class KafkaRunner implements AutoCloseable {
         // From the quorum and not the disk, since a crash can come between a registration and any note of it.
         kafka.startBroker(
                 trust != Guard.Trust.NONE ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(),
-                refusals);
+                refusals,
+                node.syncer());
         stage = Stage.SERVING;
         if (!overridden) {
             node.files().deleteStrays(placement()::hasTopic);
@@ -172,9 +176,12 @@ final class KafkaRunner implements AutoCloseable {
             OffsetAndEpoch last = placement().image().highestOffsetAndEpoch();
             stamp.setMetadataEnd(last.offset() + 1).setMetadataEpoch(last.epoch());
         }
-        kafka.logs()
-                .ifPresent(logs -> stamp.setInventory(
-                        node.disk().inventory().updated(logs, trims::approved).toMessage()));
+        kafka.logs().ifPresent(logs -> {
+            Inventory inventory = node.disk().inventory().updated(logs, trims::approved);
+            // A follower that is out of sync learns that records are saved before it has synced them itself.
+            node.syncer().sync(Maps.toMap(logs, log -> inventory.get(log.topicPartition()).map(Held::end).orElse(0L)));
+            stamp.setInventory(inventory.toMessage());
+        });
         return stamp;
     }
 

@@ -14,4 +14,5 @@ record NodeParts(
         Copies copies,
         Peers peers,
         Health health,
+        Syncer syncer,
         Supplier<Testimony> servers) {}

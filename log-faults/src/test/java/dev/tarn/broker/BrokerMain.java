@@ -7,12 +7,27 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.utils.Time;
 
 /** One log node of a {@link LogCluster}, as a process that ends with its parent. */
 final class BrokerMain {
     private BrokerMain() {}
+
+    /** Runs nothing while the file exists. */
+    private static Executor stalledBy(Path file) {
+        Executor threads = Executors.newCachedThreadPool();
+        return task -> threads.execute(() -> {
+            while (Files.exists(file)) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+            }
+            task.run();
+        });
+    }
 
     public static void main(String[] args) throws IOException, InterruptedException {
         Path root = Path.of(args[0]);
@@ -27,7 +42,7 @@ final class BrokerMain {
             Path dir = new KafkaFiles(cluster, self).dir();
             new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir, null), Time.SYSTEM).startup();
         } else {
-            BrokerNode node = BrokerNode.start(cluster, self, new SimpleMeterRegistry());
+            BrokerNode node = BrokerNode.start(cluster, self, new SimpleMeterRegistry(), stalledBy(root.resolve(args[3] + ".stalled")));
             Runtime.getRuntime().addShutdownHook(new Thread(node::close));
             while (!node.ready()) {
                 Thread.sleep(20);

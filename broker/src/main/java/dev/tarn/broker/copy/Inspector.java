@@ -82,7 +82,8 @@ public final class Inspector {
             Segment segment = segments.get(i);
             List<Segment> later = segments.subList(i + 1, segments.size());
             long nextBase = later.isEmpty() ? Long.MAX_VALUE : later.getFirst().base();
-            if (!later.isEmpty() && !everything && endsAreRight(segment, nextBase)) {
+            // A segment may have been finished before all of it was synced.
+            if (nextBase <= savedEnd && !everything && endsAreRight(segment, nextBase)) {
                 continue;
             }
             try (BatchReader reader = segment.read().skipRest()) {

@@ -1,0 +1,165 @@
+package dev.tarn.broker;
+
+import java.lang.reflect.Field;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import kafka.server.BrokerBlockingSender;
+import kafka.server.BrokerServer;
+import kafka.server.RemoteLeaderEndPoint;
+import kafka.server.ReplicaFetcherManager;
+import kafka.server.ReplicaFetcherThread;
+import kafka.server.ReplicaManager;
+import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.server.PartitionFetchState;
+import org.apache.kafka.server.ReplicaFetch;
+import org.apache.kafka.server.ResultWithPartitions;
+import org.apache.kafka.server.network.BrokerEndPoint;
+import org.apache.kafka.server.quota.ReplicaQuota;
+import org.apache.kafka.server.quota.ReplicationQuotaManager;
+import org.apache.kafka.server.storage.log.FetchParams;
+import org.apache.kafka.server.storage.log.FetchPartitionData;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import scala.Function1;
+import scala.Option;
+import scala.Tuple2;
+import scala.collection.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Kafka's replication, with both ends synced up to the offset of each fetch. A record is saved only through followers'
+ * fetches from past it, so a follower syncs before it sends one, and a leader before it looks at one. {@code SyncIT} fails
+ * if a new Kafka goes round either.
+ */
+final class SyncedReplication extends ReplicaManager {
+    private final Syncer syncer;
+
+    /** Takes over the parts of the stock one, which has not been started. */
+    SyncedReplication(BrokerServer broker, ReplicaManager stock, Syncer syncer) {
+        super(
+                broker.config(),
+                broker.metrics(),
+                broker.time(),
+                broker.kafkaScheduler(),
+                stock.logManager(),
+                stock.remoteLogManager(),
+                broker.quotaManagers(),
+                stock.metadataCache(),
+                broker.logDirFailureChannel(),
+                stock.alterPartitionManager(),
+                stock.brokerTopicStats(),
+                Option.apply(stock.delayedProducePurgatory()),
+                Option.apply(stock.delayedFetchPurgatory()),
+                Option.apply(stock.delayedDeleteRecordsPurgatory()),
+                Option.apply(stock.delayedRemoteFetchPurgatory()),
+                Option.apply(stock.delayedRemoteListOffsetsPurgatory()),
+                Option.apply(stock.delayedShareFetchPurgatory()),
+                stock.brokerEpochSupplier(),
+                transactions(stock),
+                stock.directoryEventHandler(),
+                stock.defaultActionQueue());
+        this.syncer = syncer;
+    }
+
+    private static Option<AddPartitionsToTxnManager> transactions(ReplicaManager stock) {
+        try {
+            Field field = ReplicaManager.class.getDeclaredField("addPartitionsToTxnManager");
+            field.setAccessible(true);
+            return ((Option<?>) field.get(stock)).map(AddPartitionsToTxnManager.class::cast);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This version of Kafka keeps its transactions in another way", e);
+        }
+    }
+
+    @Override
+    public String loggerName() {
+        return ReplicaManager.class.getName();
+    }
+
+    @Override
+    public void fetchMessages(
+            FetchParams params,
+            Seq<Tuple2<TopicIdPartition, FetchRequest.PartitionData>> asked,
+            ReplicaQuota quota,
+            Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
+        if (params.isFromFollower()) {
+            Map<TopicPartition, FetchRequest.PartitionData> fetch = new HashMap<>();
+            CollectionConverters.asJava(asked).forEach(part -> fetch.put(part._1().topicPartition(), part._2()));
+            sync(fetch);
+        }
+        super.fetchMessages(params, asked, quota, respond);
+    }
+
+    private void sync(Map<TopicPartition, FetchRequest.PartitionData> fetch) {
+        Map<UnifiedLog, Long> offsets = new HashMap<>();
+        fetch.forEach((partition, from) ->
+                logManager().getLog(partition).ifPresent(log -> offsets.put(log, from.fetchOffset)));
+        syncer.sync(offsets);
+    }
+
+    @Override
+    public ReplicaFetcherManager createReplicaFetcherManager(Metrics metrics, Time time, ReplicationQuotaManager quota) {
+        return new ReplicaFetcherManager(
+                config(), this, metrics, time, quota, metadataCache()::metadataVersion, brokerEpochSupplier()) {
+            @Override
+            public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
+                String name = "ReplicaFetcherThread-" + number + "-" + source.id();
+                LogContext context = new LogContext("[" + name + "] ");
+                BrokerBlockingSender sender = new BrokerBlockingSender(source, config(), metrics, time, number, name, context);
+                return new ReplicaFetcherThread(
+                        name,
+                        new Leader(context, sender, quota),
+                        config(),
+                        failedPartitions(),
+                        SyncedReplication.this,
+                        quota,
+                        context.logPrefix());
+            }
+        };
+    }
+
+    /** One fetcher thread's way to its leader. */
+    private final class Leader extends RemoteLeaderEndPoint {
+        private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+
+        Leader(LogContext context, BrokerBlockingSender sender, ReplicaQuota quota) {
+            super(
+                    context.logPrefix(),
+                    sender,
+                    new FetchSessionHandler(context, sender.brokerEndPoint().id()),
+                    config(),
+                    SyncedReplication.this,
+                    quota,
+                    metadataCache()::metadataVersion,
+                    brokerEpochSupplier());
+        }
+
+        @Override
+        public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(Map<TopicPartition, PartitionFetchState> states) {
+            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(states);
+            next = built.result().map(ReplicaFetch::partitionData).orElse(Map.of());
+            return built;
+        }
+
+        @Override
+        public Map<TopicPartition, FetchResponseData.PartitionData> fetch(FetchRequest.Builder request) {
+            try {
+                sync(next);
+            } catch (RuntimeException failure) {
+                // The session counts on this request having been sent.
+                fetchSessionHandler().handleError(failure);
+                throw failure;
+            }
+            return super.fetch(request);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tarn.broker;
+
+import com.google.common.collect.MapMaker;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts appended records on disk when they are about to count, instead of after each append. One sync then covers all that
+ * a partition has taken since the last, many partitions are synced side by side, and indexes, which a start makes again,
+ * are left out. Any thread may call.
+ */
+final class Syncer {
+    private final Executor threads;
+    private final Map<UnifiedLog, Mark> marks = new MapMaker().weakKeys().makeMap();
+
+    /** How much of one log is on disk. Its lock keeps a sync and a truncation apart. */
+    private static final class Mark {
+        volatile long end;
+        /** The base of the last segment whose name is on disk. */
+        long namedSegment = -1;
+
+        Mark(UnifiedLog log) {
+            end = log.recoveryPoint();
+        }
+    }
+
+    Syncer(Executor threads) {
+        this.threads = threads;
+    }
+
+    /** Returns once each log is on disk up to its offset, or else to its end. */
+    void sync(Map<UnifiedLog, Long> offsets) {
+        List<CompletableFuture<?>> running = new ArrayList<>();
+        offsets.forEach((log, offset) -> {
+            Mark mark = marks.computeIfAbsent(log, Mark::new);
+            if (mark.end < offset) {
+                running.add(CompletableFuture.runAsync(() -> sync(log, mark, offset), threads));
+            }
+        });
+        running.forEach(CompletableFuture::join);
+    }
+
+    /** What is appended afterwards reuses offsets that were on disk. */
+    void truncating(UnifiedLog log, Runnable truncation) {
+        Mark mark = marks.computeIfAbsent(log, Mark::new);
+        synchronized (mark) {
+            try {
+                truncation.run();
+            } finally {
+                mark.end = Math.min(mark.end, log.logEndOffset());
+                mark.namedSegment = -1;
+            }
+        }
+    }
+
+    private static void sync(UnifiedLog log, Mark mark, long offset) {
+        synchronized (mark) {
+            long end = log.logEndOffset();
+            if (mark.end >= Math.min(offset, end)) {
+                return;
+            }
+            try {
+                List<LogSegment> segments = log.logSegments(mark.end, end);
+                for (LogSegment segment : segments) {
+                    segment.log().flush();
+                }
+                if (!segments.isEmpty() && segments.getLast().baseOffset() != mark.namedSegment) {
+                    Utils.flushDirIfExists(log.dir().toPath());
+                    mark.namedSegment = segments.getLast().baseOffset();
+                }
+                mark.end = end;
+            } catch (ClosedChannelException closed) {
+                throw new KafkaStorageException(log.topicPartition() + " was trimmed, deleted or closed meanwhile", closed);
+            } catch (IOException failure) {
+                // The kernel has dropped the pages, so a second try would succeed without them.
+                LoggerFactory.getLogger(Syncer.class).error("Can't sync {}", log.topicPartition(), failure);
+                Runtime.getRuntime().halt(1);
+            }
+        }
+    }
+}
