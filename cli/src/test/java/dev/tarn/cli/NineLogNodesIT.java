@@ -36,7 +36,7 @@ class NineLogNodesIT {
             LocalCluster after = before;
             try {
                 before.up();
-                idlePartitionsStayFreshAndAddNothingToTheLog(cluster, nine);
+                idlePartitionsStayFreshAndAddNothingToTheLog(cluster, before);
 
                 ClusterFile.write(cluster.tarn.file(), nine.withVotersPerRegion(3));
                 cluster.tarn.tarn("cluster", "apply", "--confirm");
@@ -86,8 +86,9 @@ class NineLogNodesIT {
         }
     }
 
-    private static void idlePartitionsStayFreshAndAddNothingToTheLog(SmallCluster cluster, ClusterConfig config)
+    private static void idlePartitionsStayFreshAndAddNothingToTheLog(SmallCluster cluster, LocalCluster local)
             throws Exception {
+        ClusterConfig config = local.config();
         try (TarnClient client = TarnClient.connect(config, "east");
                 KafkaLogAdmin admin = new KafkaLogAdmin(config)) {
             Dataset idle = cluster.createFilled(client, "idle");
@@ -99,6 +100,11 @@ class NineLogNodesIT {
                 assertThat(rows.getAll(KEYS).lagMs()).isLessThan(3_000);
                 assertThat(admin.endOffsets(Topic.stream(idle), 2).get()).isEqualTo(ends);
             });
+
+            local.kill(local.nodes(node -> node.role() == Role.CONTROLLER));
+            soon().until(() -> rows.getAll(KEYS).lagMs() > 5_000);
+            soon().until(() -> rows.getAll(KEYS).streamLagMs() < 3_000);
+            local.up();
         }
     }
 

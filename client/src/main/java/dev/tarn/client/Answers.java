@@ -27,6 +27,7 @@ final class Answers {
 
     /** They lack nothing that was saved before this time. */
     long freshAsOfMs = Long.MAX_VALUE;
+    long streamFreshAsOfMs = Long.MAX_VALUE;
 
     private final List<GetReply> replies = new ArrayList<>();
 
@@ -75,6 +76,7 @@ final class Answers {
         System.arraycopy(lengths, 0, copy.lengths, 0, lengths.length);
         System.arraycopy(positions, 0, copy.positions, 0, positions.length);
         copy.freshAsOfMs = freshAsOfMs;
+        copy.streamFreshAsOfMs = streamFreshAsOfMs;
         return copy;
     }
 

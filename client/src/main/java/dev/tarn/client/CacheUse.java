@@ -31,6 +31,7 @@ final class CacheUse {
                     && freshAsOfMs > Math.max(batch.freshFromMs, nowMs - cache.maxLagMs)) {
                 answers.set(key, entry);
                 answers.freshAsOfMs = Math.min(answers.freshAsOfMs, freshAsOfMs);
+                answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, freshAsOfMs);
                 return true;
             }
         }

@@ -98,7 +98,8 @@ final class Delivery {
     private void complete(ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Coding coding) {
         // One more for the clock's rounding.
         long lagMs = Math.min(GetReply.UNKNOWN_LAG_MS, loop.nowMs() + 1 - answers.freshAsOfMs);
-        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, dataset);
+        long streamLagMs = Math.min(lagMs, Math.max(0, loop.nowMs() + 1 - answers.streamFreshAsOfMs));
+        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, streamLagMs, dataset);
         Session session = request.options().session();
         if (session != null) {
             // Throws if another dataset has taken the session meanwhile.

@@ -78,7 +78,8 @@ public final class LocalRead {
         if (Delivery.schemasNeeded(dataset, view, answers, new Codings.Known(coding, 0)) > dataset.getSchemasCount()) {
             return null;
         }
-        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, dataset);
+        long streamLagMs = Math.min(lagMs, lagMs - reply.lagMs() + reply.streamLagMs());
+        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs, dataset);
         if (session != null) {
             session.observe(dataset, version, batch.partitions, answers.positions);
         }

@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param values in the order of the keys, with null for an absent key
  * @param version the one version that all values come from
  * @param lagMs no saved change older than this is missing; {@code GetReply.UNKNOWN_LAG_MS} if there is no bound
+ * @param streamLagMs the same for streamed writes alone. It stays small while only the controllers are away, and
+ *     nobody can say whether a newer version is current
  * @param dataset the dataset that was read; it has every schema that the values name
  */
-public record ReadResult<V>(List<@Nullable V> values, long version, long lagMs, Dataset dataset) {
+public record ReadResult<V>(List<@Nullable V> values, long version, long lagMs, long streamLagMs, Dataset dataset) {
+    public ReadResult(List<@Nullable V> values, long version, long lagMs, Dataset dataset) {
+        this(values, version, lagMs, lagMs, dataset);
+    }
+
     <T> ReadResult<T> withValues(List<@Nullable T> replacement) {
-        return new ReadResult<>(replacement, version, lagMs, dataset);
+        return new ReadResult<>(replacement, version, lagMs, streamLagMs, dataset);
     }
 
     ValueResult<V> only() {

@@ -23,6 +23,7 @@ public final class ValueViews implements AutoCloseable {
     private final Answers answers;
     private final int @Nullable [] order;
     private final long lagMs;
+    private final long streamLagMs;
     private final Dataset dataset;
     private final Coding coding;
     /** By distinct key, the values that are compressed. Null if none is. */
@@ -31,11 +32,12 @@ public final class ValueViews implements AutoCloseable {
     private boolean closed;
 
     /** Throws TOO_LARGE if the values are past the limit, counting each repeat, and uncompressed. */
-    ValueViews(Answers answers, int @Nullable [] order, Coding coding, long lagMs, Dataset dataset) {
+    ValueViews(Answers answers, int @Nullable [] order, Coding coding, long lagMs, long streamLagMs, Dataset dataset) {
         this.answers = answers;
         this.order = order;
         this.coding = coding;
         this.lagMs = lagMs;
+        this.streamLagMs = streamLagMs;
         this.dataset = dataset;
         int[] sizes = answers.lengths;
         byte[][] found = null;
@@ -71,7 +73,7 @@ public final class ValueViews implements AutoCloseable {
             answers.arrays[key] = value;
             answers.lengths[key] = value == null ? 0 : value.length;
         }
-        return new ValueViews(answers, null, Coding.PLAIN, result.lagMs(), result.dataset());
+        return new ValueViews(answers, null, Coding.PLAIN, result.lagMs(), result.streamLagMs(), result.dataset());
     }
 
     /** The number of keys that were asked for. */
@@ -104,6 +106,10 @@ public final class ValueViews implements AutoCloseable {
         return lagMs;
     }
 
+    public long streamLagMs() {
+        return streamLagMs;
+    }
+
     /** As in {@link ReadResult}. */
     public Dataset dataset() {
         return dataset;
@@ -126,7 +132,7 @@ public final class ValueViews implements AutoCloseable {
         List<byte @Nullable []> values = frames == null
                 ? Collections.unmodifiableList(Arrays.asList(copies))
                 : new LazyValues<>(copies.length, decoder(copies, frames, order, coding));
-        return new ReadResult<>(values, version(), lagMs, dataset);
+        return new ReadResult<>(values, version(), lagMs, streamLagMs, dataset);
     }
 
     /** Static, so that it doesn't keep the replies' bodies on the heap. */

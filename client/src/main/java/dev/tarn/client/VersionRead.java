@@ -184,6 +184,7 @@ final class VersionRead {
         if (unanswered < before) {
             answers.keep(reply);
             answers.freshAsOfMs = Math.min(answers.freshAsOfMs, freshAsOfMs);
+            answers.streamFreshAsOfMs = Math.min(answers.streamFreshAsOfMs, part.sentMs - reply.streamLagMs());
         }
         release(part);
         ValueViews.checkSize(valueBytes);

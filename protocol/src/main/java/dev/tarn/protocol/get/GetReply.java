@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentVersion the newest version that the server knows of
  * @param lagMs the worst lag among the answered keys as the server replied; the client adds the time in flight.
  *     If no key is answered because the request is ahead of the server, it is the lag of what is behind
+ * @param streamLagMs the same for streamed writes alone, leaving out that a newer version may be current
  * @param body holds each value that was FOUND, at its start and with its length
  * @param positions the position that a replica needs to show this answer or a later one; 0 if the base gave it
  * @param pool where the body came from
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record GetReply(
         long currentVersion,
         long lagMs,
+        long streamLagMs,
         Outcome[] outcomes,
         byte[] body,
         int[] starts,
@@ -52,7 +54,7 @@ public record GetReply(
                 System.arraycopy(values[key], 0, body, at, lengths[key]);
             }
         }
-        return new GetReply(currentVersion, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE);
+        return new GetReply(currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE);
     }
 
     /** A copy of each value that was FOUND, and null for the other keys. */

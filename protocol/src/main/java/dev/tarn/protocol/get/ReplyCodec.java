@@ -11,16 +11,18 @@ import java.nio.BufferUnderflowException;
  * The wire form of a {@link GetReply}, big-endian:
  *
  * <pre>
- * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer*
+ * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4]
  * answer = head:4 [position:8] value           head is length * 16, plus 8 if a position follows, plus the outcome
  * </pre>
  *
  * The entries are as a server stores them. An answer whose outcome is 5 or 6 has no value, and stands for the next
  * entry: one of a base, or of a stream store. Its length is the entry's. Outcome 7 stands for the value that the caller holds.
+ * Release 0.1.0 neither sends nor reads anything after the answers.
  */
 public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;
     public static final int MAX_ANSWER_HEAD_BYTES = 12;
+    public static final int TRAILER_BYTES = 4;
 
     static final int BASE_ENTRY = 5;
     static final int STREAM_ENTRY = 6;
@@ -35,6 +37,10 @@ public final class ReplyCodec {
         out.writeInt((int) Math.min(lagMs, GetReply.UNKNOWN_LAG_MS));
         out.writeInt(count);
         out.writeInt(entryBytes);
+    }
+
+    public static void writeTrailer(ByteBuf out, long streamLagMs) {
+        out.writeInt((int) Math.min(streamLagMs, GetReply.UNKNOWN_LAG_MS));
     }
 
     /** The answer that stands for the next entry, whose header has the given size. */

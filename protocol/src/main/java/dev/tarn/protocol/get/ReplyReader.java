@@ -65,7 +65,8 @@ final class ReplyReader {
                 in.position(starts[key] + lengths[key]);
             }
         }
-        return new GetReply(currentVersion, lagMs, outcomes, body, starts, lengths, positions, pool);
+        int streamLagMs = in.hasRemaining() ? in.getInt() : lagMs;
+        return new GetReply(currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool);
     }
 
     /** An entry's checksum was made before it was stored, so it covers the whole way. */

@@ -52,8 +52,9 @@ final class BatchRead {
     private int first;
     private int end;
     private int replyBytes;
-    private long freshAsOfMs;
-    /** The same for the replicas that lack what the request asks for. */
+    private long controlFreshAsOfMs;
+    private long streamFreshAsOfMs;
+    /** Of the control state, and of the replicas that lack what the request asks for. */
     private long behindFreshAsOfMs;
 
     private @Nullable DatasetView dataset;
@@ -99,7 +100,8 @@ final class BatchRead {
         DatasetView found = source();
         // A replica may hold a new version a moment before the catalog lists it.
         behindFreshAsOfMs = found.controlFreshAsOfMs(found.currentVersion());
-        freshAsOfMs = request.version() < found.currentVersionFor(request.version(), request.abroad())
+        streamFreshAsOfMs = Long.MAX_VALUE;
+        controlFreshAsOfMs = request.version() < found.currentVersionFor(request.version(), request.abroad())
                 ? found.controlFreshAsOfMs(request.version())
                 : behindFreshAsOfMs;
         if (slots.length < request.count()) {
@@ -129,7 +131,7 @@ final class BatchRead {
             return refuseAsBehind(held, needed);
         }
         replicas[key] = held;
-        freshAsOfMs = Math.min(freshAsOfMs, held.freshAsOfMs());
+        streamFreshAsOfMs = Math.min(streamFreshAsOfMs, held.freshAsOfMs());
         int lookup = lookups.add(
                 request.keyBytes(), request.keyOffset(key), request.keyLength(key), hashes[key], held.source());
         long heldPosition = request.heldPosition(key) > 0 && !source().positionsNameValues()
@@ -187,7 +189,7 @@ final class BatchRead {
             throw new Postponed(Lane.LARGE);
         }
         ByteBuf out = exchange()
-                .allocate(ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes);
+                .allocate(ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes + ReplyCodec.TRAILER_BYTES);
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
@@ -195,6 +197,7 @@ final class BatchRead {
                     request.asStored() && request.unpacks() && view == null && valueBytes <= MAX_STORED_BYTES;
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
+            ReplyCodec.writeTrailer(out, first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs));
             replyBytes = out.writerIndex() - start;
             ReplyCodec.writeHeader(
                     out.writerIndex(start),
@@ -239,7 +242,7 @@ final class BatchRead {
             return 0;
         }
         // One is added for the clock's rounding.
-        return Math.max(0, nowMs + 1 - (first == end ? behindFreshAsOfMs : freshAsOfMs));
+        return Math.max(0, nowMs + 1 - (first == end ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
     }
 
     /** Adds it to its dataset's traffic, if it was answered. */
