@@ -111,6 +111,11 @@ final class SyncedReplication extends ReplicaManager {
         return new ReplicaFetcherManager(
                 config(), this, metrics, time, quota, metadataCache()::metadataVersion, brokerEpochSupplier()) {
             @Override
+            public String loggerName() {
+                return ReplicaFetcherManager.class.getName();
+            }
+
+            @Override
             public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
                 String name = "ReplicaFetcherThread-" + number + "-" + source.id();
                 LogContext context = new LogContext("[" + name + "] ");
@@ -141,6 +146,11 @@ final class SyncedReplication extends ReplicaManager {
                     quota,
                     metadataCache()::metadataVersion,
                     brokerEpochSupplier());
+        }
+
+        @Override
+        public String loggerName() {
+            return RemoteLeaderEndPoint.class.getName();
         }
 
         @Override
