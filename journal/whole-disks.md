@@ -88,8 +88,9 @@ in a copy's files found a wrong epoch at the end of a segment being taken for th
 
 ## Under power loss
 
-On one loaded machine, with two log nodes a region on ext4 loop devices that were shut down unflushed: 200 random power losses,
-23 of them of a region and 17 of everything, at 20,000 offered writes a second and with pushes running. 17.1 of 25.5 million
-writes were acknowledged, and none of those was lost. `tarn verify` passed, and the status ended healthy. Saves once stalled for
-about five minutes, at a load average of 250, and resumed within 20 s when the faults paused; from then on the faults paused
-whenever saves stalled. The cause of that stall wasn't found. The run has not been made on separate machines.
+[The log's page](../docs/log.md#under-power-loss) has the run on separate machines.
+
+An earlier run, on one machine with ext4 loop devices that were shut down unflushed, lost none of 17.1 million acknowledged writes in 200
+losses. But its saves once stalled for five minutes, at a load average of 250. The nodes' logs are gone, and the list of faults suggests that
+nothing was stuck. In those minutes no 22 s passed without the loss of a voter, and a starting node waits for every voter or for 15 s. The one
+recovery that got through took 30 s at that load. On separate machines saves never stopped for more than 22 s.

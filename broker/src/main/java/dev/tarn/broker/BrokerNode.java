@@ -39,9 +39,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -135,7 +135,8 @@ public final class BrokerNode implements RunningNode {
 
     /** Returns at once. A failure to start Kafka ends the process, as Kafka's own fatal errors do. */
     public static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-        ThreadFactory threads = Thread.ofPlatform().name("tarn-log-sync").daemon().factory();
+        ThreadFactory threads =
+                Thread.ofPlatform().name("tarn-log-sync").daemon().factory();
         return start(cluster, node, metrics, Executors.newFixedThreadPool(SYNCS_AT_ONCE, threads));
     }
 

@@ -7,22 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.concurrent.ScheduledFuture;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
-import kafka.server.SharedServer;
 import kafka.server.ReplicaManager;
-import java.util.Properties;
-import org.apache.kafka.common.config.TopicConfig;
-import org.jspecify.annotations.Nullable;
+import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
 import org.apache.kafka.storage.internals.log.LogCleaner;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's broker, with a log manager that asks before it truncates or deletes. Kafka has no hook for that, but it keeps the manager
@@ -184,7 +184,8 @@ final class GuardedBroker extends BrokerServer {
         }
 
         @Override
-        public void truncateFullyAndStartAt(TopicPartition partition, long offset, boolean isFuture, Optional<Long> start) {
+        public void truncateFullyAndStartAt(
+                TopicPartition partition, long offset, boolean isFuture, Optional<Long> start) {
             truncating(partition, () -> super.truncateFullyAndStartAt(partition, offset, isFuture, start));
         }
 

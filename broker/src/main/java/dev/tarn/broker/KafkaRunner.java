@@ -179,7 +179,13 @@ final class KafkaRunner implements AutoCloseable {
         kafka.logs().ifPresent(logs -> {
             Inventory inventory = node.disk().inventory().updated(logs, trims::approved);
             // A follower that is out of sync learns that records are saved before it has synced them itself.
-            node.syncer().sync(Maps.toMap(logs, log -> inventory.get(log.topicPartition()).map(Held::end).orElse(0L)));
+            node.syncer()
+                    .sync(Maps.toMap(
+                            logs,
+                            log -> inventory
+                                    .get(log.topicPartition())
+                                    .map(Held::end)
+                                    .orElse(0L)));
             stamp.setInventory(inventory.toMessage());
         });
         return stamp;

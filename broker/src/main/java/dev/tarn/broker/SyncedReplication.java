@@ -93,7 +93,8 @@ final class SyncedReplication extends ReplicaManager {
             Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
         if (params.isFromFollower()) {
             Map<TopicPartition, FetchRequest.PartitionData> fetch = new HashMap<>();
-            CollectionConverters.asJava(asked).forEach(part -> fetch.put(part._1().topicPartition(), part._2()));
+            CollectionConverters.asJava(asked)
+                    .forEach(part -> fetch.put(part._1().topicPartition(), part._2()));
             sync(fetch);
         }
         super.fetchMessages(params, asked, quota, respond);
@@ -107,7 +108,8 @@ final class SyncedReplication extends ReplicaManager {
     }
 
     @Override
-    public ReplicaFetcherManager createReplicaFetcherManager(Metrics metrics, Time time, ReplicationQuotaManager quota) {
+    public ReplicaFetcherManager createReplicaFetcherManager(
+            Metrics metrics, Time time, ReplicationQuotaManager quota) {
         return new ReplicaFetcherManager(
                 config(), this, metrics, time, quota, metadataCache()::metadataVersion, brokerEpochSupplier()) {
             @Override
@@ -119,7 +121,8 @@ final class SyncedReplication extends ReplicaManager {
             public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
                 String name = "ReplicaFetcherThread-" + number + "-" + source.id();
                 LogContext context = new LogContext("[" + name + "] ");
-                BrokerBlockingSender sender = new BrokerBlockingSender(source, config(), metrics, time, number, name, context);
+                BrokerBlockingSender sender =
+                        new BrokerBlockingSender(source, config(), metrics, time, number, name, context);
                 return new ReplicaFetcherThread(
                         name,
                         new Leader(context, sender, quota),
@@ -154,7 +157,8 @@ final class SyncedReplication extends ReplicaManager {
         }
 
         @Override
-        public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(Map<TopicPartition, PartitionFetchState> states) {
+        public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
+                Map<TopicPartition, PartitionFetchState> states) {
             ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(states);
             next = built.result().map(ReplicaFetch::partitionData).orElse(Map.of());
             return built;

@@ -80,7 +80,8 @@ final class Syncer {
                 }
                 mark.end = end;
             } catch (ClosedChannelException closed) {
-                throw new KafkaStorageException(log.topicPartition() + " was trimmed, deleted or closed meanwhile", closed);
+                throw new KafkaStorageException(
+                        log.topicPartition() + " was trimmed, deleted or closed meanwhile", closed);
             } catch (IOException failure) {
                 // The kernel has dropped the pages, so a second try would succeed without them.
                 LoggerFactory.getLogger(Syncer.class).error("Can't sync {}", log.topicPartition(), failure);

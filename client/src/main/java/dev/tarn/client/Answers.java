@@ -27,6 +27,7 @@ final class Answers {
 
     /** They lack nothing that was saved before this time. */
     long freshAsOfMs = Long.MAX_VALUE;
+
     long streamFreshAsOfMs = Long.MAX_VALUE;
 
     private final List<GetReply> replies = new ArrayList<>();

@@ -79,7 +79,8 @@ public final class LocalRead {
             return null;
         }
         long streamLagMs = Math.min(lagMs, lagMs - reply.lagMs() + reply.streamLagMs());
-        ValueViews values = new ValueViews(answers, batch.order, coding, lagMs, lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs, dataset);
+        ValueViews values = new ValueViews(
+                answers, batch.order, coding, lagMs, lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs, dataset);
         if (session != null) {
             session.observe(dataset, version, batch.partitions, answers.positions);
         }

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import com.google.common.util.concurrent.Uninterruptibles;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.utils.Time;
 
@@ -42,7 +42,8 @@ final class BrokerMain {
             Path dir = new KafkaFiles(cluster, self).dir();
             new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir, null), Time.SYSTEM).startup();
         } else {
-            BrokerNode node = BrokerNode.start(cluster, self, new SimpleMeterRegistry(), stalledBy(root.resolve(args[3] + ".stalled")));
+            BrokerNode node = BrokerNode.start(
+                    cluster, self, new SimpleMeterRegistry(), stalledBy(root.resolve(args[3] + ".stalled")));
             Runtime.getRuntime().addShutdownHook(new Thread(node::close));
             while (!node.ready()) {
                 Thread.sleep(20);

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(200)
 class SyncIT {
     @Test
-    void aRecordIsNotSavedWhileItsLeaderOrItsOnlyFollowerCantSyncIt(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
-            throws Exception {
+    void aRecordIsNotSavedWhileItsLeaderOrItsOnlyFollowerCantSyncIt(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
         try (LogCluster cluster = new LogCluster(root, 3);
                 Log log = new KafkaLog(cluster.config, "east")) {
             cluster.start(0, 1, 2);

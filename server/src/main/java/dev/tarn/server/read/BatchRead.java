@@ -189,7 +189,10 @@ final class BatchRead {
             throw new Postponed(Lane.LARGE);
         }
         ByteBuf out = exchange()
-                .allocate(ReplyCodec.HEADER_BYTES + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES + valueBytes + ReplyCodec.TRAILER_BYTES);
+                .allocate(ReplyCodec.HEADER_BYTES
+                        + request.count() * ReplyCodec.MAX_ANSWER_HEAD_BYTES
+                        + valueBytes
+                        + ReplyCodec.TRAILER_BYTES);
         try {
             int start = out.writerIndex();
             out.writerIndex(start + ReplyCodec.HEADER_BYTES);
@@ -242,7 +245,8 @@ final class BatchRead {
             return 0;
         }
         // One is added for the clock's rounding.
-        return Math.max(0, nowMs + 1 - (first == end ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
+        return Math.max(
+                0, nowMs + 1 - (first == end ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
     }
 
     /** Adds it to its dataset's traffic, if it was answered. */
