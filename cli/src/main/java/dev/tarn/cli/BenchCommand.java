@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
             GatewayBenchCommand.class,
             ControlBenchCommand.class,
             PushSpeedCommand.class,
+            PushCostCommand.class,
             CrowdBenchCommand.class,
             SharedBenchCommand.Push.class,
             SharedBenchCommand.Join.class,

@@ -94,15 +94,14 @@ class CompressionIT {
 
     @Test
     void streamedRowsAreCompressedInTheLogAndReadAsTheyWereWritten() throws Exception {
-        cluster.tarn("dataset", "create", "streamed", "--key=id", "--partitions=1", "--schema", SCHEMA);
+        cluster.tarn(
+                "dataset", "create", "streamed", "--key=id", "--partitions=1", "--checkpoint=4s", "--schema", SCHEMA);
         List<@Nullable ObjectNode> rows = rows(4);
         rows.forEach(row -> row.put("text", row.get("text").asText().repeat(3)));
         Path file = Files.write(
                 dir.resolve("rows.jsonl"), rows.stream().map(String::valueOf).toList());
         cluster.tarn("write", "streamed", file.toString());
         change("streamed", rows);
-        assertReads("streamed", rows);
-        cluster.tarn("verify", "streamed");
 
         long logBytes = 0;
         try (Log log = new KafkaLog(cluster.config(), "east");
@@ -119,6 +118,17 @@ class CompressionIT {
             }
         }
         assertThat(logBytes).isLessThan(Files.size(file) / 3);
+        // An export fails if a checkpoint is activated meanwhile.
+        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertReads("streamed", rows));
+
+        await().atMost(PATIENCE)
+                .until(() -> cluster.tarn("versions", "streamed").findValues("keys").stream()
+                        .anyMatch(keys -> keys.asInt() >= KEYS.size() - 1));
+        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> assertReads("streamed", rows));
+        long plainBytes = Files.size(file);
+        assertThat(cluster.tarn("versions", "streamed").findValues("bytes"))
+                .allMatch(bytes -> bytes.asLong() < plainBytes / 3);
+        cluster.tarn("dataset", "delete", "streamed", "--confirm");
     }
 
     @Test

@@ -83,7 +83,7 @@ final class Answers {
 
     boolean isPacked(int key) {
         byte[] array = arrays[key];
-        return array != null && positions[key] != 0 && PackedValues.isPacked(array, starts[key], lengths[key]);
+        return array != null && PackedValues.isPacked(array, starts[key], lengths[key]);
     }
 
     /** In the base's coding. */

@@ -43,14 +43,13 @@ public final class ValueViews implements AutoCloseable {
         byte[][] found = null;
         boolean coded = coding.dictionary().isPresent();
         for (int key = 0; key < sizes.length; key++) {
-            boolean packed = answers.isPacked(key);
-            if (packed || (coded && answers.mayBeCompressed(key))) {
+            if (answers.isPacked(key) || (coded && answers.mayBeCompressed(key))) {
                 if (found == null) {
                     sizes = sizes.clone();
                     found = new byte[sizes.length][];
                 }
                 found[key] = requireNonNull(answers.copyOf(key));
-                sizes[key] = packed ? PackedValues.unpackedBytes(found[key]) : coding.decodedBytes(found[key]);
+                sizes[key] = coding.decodedBytes(found[key]);
             }
         }
         frames = found;
@@ -69,7 +68,8 @@ public final class ValueViews implements AutoCloseable {
     static ValueViews of(ReadResult<byte[]> result) {
         Answers answers = new Answers(result.version(), result.values().size());
         for (int key = 0; key < answers.arrays.length; key++) {
-            byte[] value = result.values().get(key);
+            byte[] whole = result.values().get(key);
+            byte[] value = whole == null ? null : PackedValues.escape(whole);
             answers.arrays[key] = value;
             answers.lengths[key] = value == null ? 0 : value.length;
         }
@@ -88,7 +88,7 @@ public final class ValueViews implements AutoCloseable {
         }
         int key = keyAt(Objects.checkIndex(index, size()));
         if (frames != null && frames[key] != null) {
-            return ByteBuffer.wrap(decode(frames[key], coding)).asReadOnlyBuffer();
+            return ByteBuffer.wrap(coding.decode(frames[key])).asReadOnlyBuffer();
         }
         byte[] array = answers.arrays[key];
         return array == null
@@ -140,13 +140,8 @@ public final class ValueViews implements AutoCloseable {
             byte[][] plain, byte[][] frames, int @Nullable [] order, Coding coding) {
         return index -> {
             byte[] frame = frames[order == null ? index : order[index]];
-            return frame == null ? plain[index] : decode(frame, coding);
+            return frame == null ? plain[index] : coding.decode(frame);
         };
-    }
-
-    /** A base's frame starts otherwise than a packed value. */
-    private static byte[] decode(byte[] frame, Coding coding) {
-        return Coding.mayBeCompressed(frame) ? coding.decode(frame) : PackedValues.unpack(frame);
     }
 
     private int keyAt(int index) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In every partition, a compressed push starts with a block that holds its dictionary. So a base itself says how it
  * is coded, wherever it is copied and whichever version it becomes. In such a base a value that starts like a zstd frame
- * is one, and any other is stored as it is.
+ * is one, and any other is stored as it is. In every base a value may also be {@linkplain PackedValues packed}, as a
+ * checkpoint keeps what was streamed.
  */
 public final class Coding {
     public static final Coding PLAIN = new Coding(null);
@@ -76,7 +77,7 @@ public final class Coding {
         return Optional.ofNullable(dictionary);
     }
 
-    /** If false, the stored value is the value in every coding, and nobody needs to find out which applies. */
+    /** If false, the stored value reads the same in every coding, and nobody needs to find out which applies. */
     public static boolean mayBeCompressed(byte[] bytes, int start, int length) {
         return length >= Integer.BYTES && LittleEndian.getInt(bytes, start) == FRAME_MAGIC;
     }
@@ -87,18 +88,25 @@ public final class Coding {
 
     /** A value that would shrink by less than an eighth isn't worth decoding, and stays as it is. */
     public byte[] encode(byte[] value) {
-        if (dictionary == null) {
-            return value;
-        }
         Limits.checkValue(value);
+        if (dictionary == null) {
+            return PackedValues.escape(value);
+        }
         byte[] frame = Zstd.compress(value, compressing.get());
-        return frame.length < value.length - value.length / 8 || mayBeCompressed(value) ? frame : value;
+        return frame.length < value.length - value.length / 8 || mayBeCompressed(value)
+                ? frame
+                : PackedValues.escape(value);
+    }
+
+    /** The same from a value's stream form, which a plain base takes as it is. */
+    public byte[] encodeStreamed(byte[] streamed) {
+        return dictionary == null ? streamed : encode(PackedValues.unpack(streamed));
     }
 
     /** Throws CORRUPT for a frame that {@link #encode} can't have made. */
     public byte[] decode(byte[] stored) {
         if (!isCompressed(stored)) {
-            return stored;
+            return PackedValues.unpack(stored);
         }
         try {
             return Zstd.decompress(stored, decompressing.get(), decodedBytes(stored));
@@ -109,7 +117,7 @@ public final class Coding {
 
     /** The size of what {@link #decode} would return. */
     public int decodedBytes(byte[] stored) {
-        long bytes = isCompressed(stored) ? Zstd.getFrameContentSize(stored) : stored.length;
+        long bytes = isCompressed(stored) ? Zstd.getFrameContentSize(stored) : PackedValues.unpackedBytes(stored);
         if (bytes < 0 || bytes > Limits.VALUE_BYTES) {
             throw new TarnException(ErrorCode.CORRUPT, "A compressed value states no valid size");
         }

@@ -10,8 +10,8 @@ import dev.tarn.protocol.Limits;
  * @param headerBytes where the key starts
  */
 public record EntryLayout(int headerBytes, int maxValueBytes) {
-    /** A base's entries have no further header fields. */
-    public static final EntryLayout BASE = new EntryLayout(10, Limits.VALUE_BYTES);
+    /** A base's entries have no further header fields. A value that only looks compressed grows a little when it is stored. */
+    public static final EntryLayout BASE = new EntryLayout(10, Limits.VALUE_BYTES + 4096);
 
     /** A stream store's entries have {@code kind:1 offset:8}. An update's is larger than its record. */
     public static final EntryLayout STREAM = new EntryLayout(19, 3 * Limits.VALUE_BYTES);

@@ -45,9 +45,9 @@ class BlockTest {
     @Test
     void theLargestEntryFitsALogRecordAndALargerIsRefused() {
         BlockBuilder builder = new BlockBuilder(7);
-        assertThatThrownBy(() -> builder.add(new byte[1], new byte[Limits.VALUE_BYTES + 1]))
+        assertThatThrownBy(() -> builder.add(new byte[1], new byte[EntryLayout.BASE.maxValueBytes() + 1]))
                 .isInstanceOf(TarnException.class);
-        builder.add(new byte[Limits.KEY_BYTES], new byte[Limits.VALUE_BYTES]);
+        builder.add(new byte[Limits.KEY_BYTES], new byte[EntryLayout.BASE.maxValueBytes()]);
         assertThat(builder.fits(new byte[1], new byte[1])).isFalse();
         byte[] block = builder.finish();
         assertThat(block.length).isLessThan(Limits.LOG_RECORD_BYTES);

@@ -22,7 +22,13 @@ class CodingTest {
     void everyValueComesBackEvenOneThatLooksCompressed() {
         byte[] frame = Zstd.compress(TEXT);
         for (Coding coding : List.of(Coding.PLAIN, ZSTD, Coding.zstd(ByteString.EMPTY))) {
-            for (byte[] value : List.of(new byte[0], TEXT, noise(1000), frame, Arrays.copyOf(frame, 4))) {
+            for (byte[] value : List.of(
+                    new byte[0],
+                    TEXT,
+                    noise(1000),
+                    frame,
+                    Arrays.copyOf(frame, 4),
+                    PackedValues.tryPack(TEXT).orElseThrow())) {
                 byte[] stored = coding.encode(value);
                 assertThat(coding.decode(stored)).isEqualTo(value);
                 assertThat(coding.decodedBytes(stored)).isEqualTo(value.length);
@@ -35,6 +41,18 @@ class CodingTest {
         byte[] largest = noise(Limits.VALUE_BYTES);
         assertThat(Arrays.equals(ZSTD.encode(largest), largest)).isTrue();
         assertThat(ZSTD.encode(TEXT).length).isLessThan(TEXT.length / 10);
+    }
+
+    @Test
+    void theLargestValueFitsABaseEvenIfItLooksCompressed() {
+        for (byte[] lookalike :
+                List.of(ZSTD.encode(TEXT), PackedValues.tryPack(TEXT).orElseThrow())) {
+            byte[] value = noise(Limits.VALUE_BYTES);
+            System.arraycopy(lookalike, 0, value, 0, Long.BYTES);
+            byte[] stored = ZSTD.encode(value);
+            assertThat(stored.length).isBetween(value.length + 1, EntryLayout.BASE.maxValueBytes());
+            assertThat(Arrays.equals(ZSTD.decode(stored), value)).isTrue();
+        }
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.tarn.server.delta;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
-import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
@@ -91,9 +90,7 @@ public final class CheckpointRows implements AutoCloseable {
             addedKeys += pushed ? 0 : 1;
             output.accept(
                     key,
-                    entry.offset() < 0
-                            ? entry.value()
-                            : live.beneath().coding().encode(PackedValues.unpack(entry.value())));
+                    entry.offset() < 0 ? entry.value() : live.beneath().coding().encodeStreamed(entry.value()));
             return;
         }
         Delta delta = withoutExpired(key, StoredWrites.delta(entry));

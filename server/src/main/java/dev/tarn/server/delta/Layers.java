@@ -1,6 +1,7 @@
 package dev.tarn.server.delta;
 
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Source;
@@ -32,7 +33,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
 
         /** The value that is stored in this form. */
         public byte[] decode(byte[] stored) {
-            return Coding.mayBeCompressed(stored) ? coding().decode(stored) : stored;
+            return Coding.mayBeCompressed(stored) ? coding().decode(stored) : PackedValues.unpack(stored);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
@@ -143,7 +144,9 @@ public final class RowReader {
 
     /** Of a put in a checkpoint, which is coded as the base is. */
     private byte[] streamForm(byte[] coded) {
-        return PackedValues.escape(layers.beneath().decode(coded));
+        return Coding.mayBeCompressed(coded)
+                ? PackedValues.escape(layers.beneath().decode(coded))
+                : coded;
     }
 
     /** Throws {@link Overwritten}. */

@@ -77,7 +77,7 @@ final class CheckedAnswers {
             // A view needs the record itself. A whole value is sent as it is stored, and the client decodes it.
             byte[] value = held.version().layers().beneath().decode(lookups.value());
             writeValue(position, value, 0, value.length);
-        } else if (position > 0 && PackedValues.isPacked(bytes, start, length)) {
+        } else if (PackedValues.isPacked(bytes, start, length)) {
             writeStreamed(position, lookups.value());
         } else {
             if (view != null) {
