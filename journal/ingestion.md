@@ -33,9 +33,7 @@ ignore a repeat for 10 minutes. For a run that comes back later:
 | Always read back, and use no id window | Every ingest would need the read right, and a checkpoint soon after a crash would stop it |
 | **Send again within the id window; after it, find the batch's time in the log and read that** | The usual restart needs only the write right |
 
-The log can take a later write of a request and time out an earlier one. So a delete and the writes after it, or two sets
-that can't be combined, go in successive requests. Appends, ordered writes and writes with the user's own id don't, since a
-hot key would then take a round trip for each message; after such a timeout they can be applied out of order.
+A request is a [sequence](write-order.md), so sending it again keeps each key's order.
 `TopicFeedTest` crashes the feed at random for up to 20 minutes, and counts twice without the ids or without the look back.
 
 ## Making pushes yield

@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
-import dev.tarn.log.Log;
+import dev.tarn.client.WriteSequence;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -25,14 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a {@link TopicFeed} does to a real dataset. */
-final class DatasetSink implements TopicFeed.Sink {
+final class DatasetSink implements TopicFeed.Sink, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
-
-    /**
-     * Closes before the log can give up on one write of a request and take the next. If that one counted, the first
-     * would land after it when the request is sent again.
-     */
-    private static final long REQUEST_WINDOW_MS = Log.STREAM_PATIENCE_MS - 2_000;
 
     private final TarnClient client;
     private final Ingest.Options options;
@@ -41,6 +35,9 @@ final class DatasetSink implements TopicFeed.Sink {
     private final MessageDecoder decoder;
     private final LogTime time;
     private Dataset dataset;
+    /** If the log took a later write of a request and not an earlier one, that would land after it when sent again. */
+    private WriteSequence sequence;
+
     private long messages;
     private long skipped;
     private boolean warnedOfHole;
@@ -51,6 +48,7 @@ final class DatasetSink implements TopicFeed.Sink {
         this.schemas = schemas;
         this.topic = topic;
         dataset = schemas.dataset();
+        sequence = client.raw(name()).sequence();
         time = new LogTime(client, dataset);
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), topic::forEachNear);
@@ -94,12 +92,15 @@ final class DatasetSink implements TopicFeed.Sink {
 
     @Override
     public void write(List<Change> changes, long fromMs, long untilMs) {
-        long closesMs = Math.clamp(nowMs() + REQUEST_WINDOW_MS, fromMs + 1, untilMs);
         List<Write> writes = changes.stream()
-                .map(change -> change.toWrite().within(fromMs, closesMs))
+                .map(change -> change.toWrite().within(fromMs, untilMs))
                 .toList();
-        WriteResult result = await(client.raw(name()).writeAsync(schemas.guard(writes), null));
+        WriteResult result = await(sequence.writeAsync(schemas.guard(writes)));
         TarnException failure = result.failure();
+        if (failure != null) {
+            sequence.close();
+            sequence = client.raw(name()).sequence();
+        }
         if (failure != null
                 && failure.code() == ErrorCode.OUTCOME_UNKNOWN
                 && !result.outcomes().contains(WriteResult.Outcome.UNKNOWN)) {
@@ -143,6 +144,11 @@ final class DatasetSink implements TopicFeed.Sink {
         LOG.warn("{}. Writing the batch again in {} s", reason, Math.round(waitMs / 1000.0));
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(waitMs));
         time.forget();
+    }
+
+    @Override
+    public void close() {
+        sequence.close();
     }
 
     private String name() {

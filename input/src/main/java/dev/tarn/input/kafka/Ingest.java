@@ -80,7 +80,8 @@ public final class Ingest {
 
     /** Returns when told to stop, between two batches. */
     public Counts run(BooleanSupplier stop) {
-        try (Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
+        try (sink;
+                Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
             long endsMs = sink.nowMs();
             Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
             refuseUnaskedReplay(consumer, ends.keySet());
