@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tries the committed tree as its users will, outside the checkout. Needs JAVA_HOME set to a JDK 25.
+# Tries the committed tree as its users will, outside the checkout. Needs JAVA_HOME set to a JDK 25, and spark-submit.
 set -euo pipefail
 checkout=$(cd "$(dirname "$0")/.." && pwd)
 work=$(mktemp -d)
@@ -16,6 +16,13 @@ mv clone/dist .
 rm -rf clone
 tar -xzf dist/tarn-*.tar.gz
 env -i PATH=/usr/bin:/bin "JAVA_HOME=$JAVA_HOME" "HOME=$work" "TARN_CROWDED=${TARN_CROWDED:-1}" tarn-*/tarn demo
+
+echo "== The examples, from the archive, as their page prints them"
+# shellcheck disable=SC2016 # The backticks are Markdown's.
+examples=$(sed -n '/^```sh$/,/^```$/{/^```/!p;}' tarn-*/examples/README.md)
+(cd tarn-*/ && HOME=$work PATH=$JAVA_HOME/bin:$PATH \
+  bash -ec "trap './tarn local down' ERR; $examples") | tee examples.log
+grep -q 'key 17 is {"connections":3}' examples.log
 
 echo "== A separate project, against the Maven artifacts"
 # A local repository of its own, which shares the downloads of other libraries but can hold no earlier Tarn.

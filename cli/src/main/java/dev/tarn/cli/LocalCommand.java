@@ -145,7 +145,7 @@ final class LocalCommand {
     }
 
     private static Listing list(LocalCluster cluster) {
-        Listing nodes = new Listing("nodes", "name", "up", "pid", "address");
+        Listing nodes = new Listing("nodes", "name", "up", "pid", "address", "http", "redis");
         cluster.nodes().forEach(node -> nodes.add(describe(node)));
         return nodes;
     }
