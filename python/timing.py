@@ -185,7 +185,8 @@ def feast_cases(url: str, valkey_port: int, stack: ExitStack) -> Iterator[Case]:
 
         def fetch(store: Any, keys: list[int]) -> Any:
             response = store.get_online_features(features, {"item": keys}, full_feature_names=True)
-            return [value.float_val for value in response.proto.results[-1].values]
+            column = list(response.proto.metadata.feature_names.val).index(f"view{views - 1}__f{FEATURES - 1}")
+            return [value.float_val for value in response.proto.results[column].values]
 
         contenders: dict[str, Fetch] = {
             "Valkey": lambda keys: fetch(on_valkey, keys),

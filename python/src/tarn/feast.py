@@ -66,6 +66,22 @@ class _Gathering:
     fetched: "asyncio.Future[None] | None" = None
 
 
+class _RequestRegistry:
+    """Feast asks its registry for a view's entities once for each feature, and each time builds them anew."""
+
+    def __init__(self, registry: Any) -> None:
+        self._registry = registry
+        self._entities: dict[tuple[str, str], Any] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._registry, name)
+
+    def get_entity(self, name: str, project: str, allow_cache: bool = False) -> Any:
+        if (name, project) not in self._entities:
+            self._entities[name, project] = self._registry.get_entity(name, project, allow_cache)
+        return self._entities[name, project]
+
+
 _gathering: ContextVar[_Gathering | None] = ContextVar("gathering", default=None)
 
 
@@ -128,14 +144,19 @@ class TarnOnlineStore(OnlineStore):
         await gathering.fetched
         return read.rows
 
-    def get_online_features(self, config: RepoConfig, features: Any, *args: Any, **kwargs: Any) -> Any:
+    def get_online_features(
+        self, config: RepoConfig, features: Any, entity_rows: Any, registry: Any, *args: Any, **kwargs: Any
+    ) -> Any:
         """Several views go through Feast's async path, which alone asks for all before it needs the first answer."""
+        request = config, features, entity_rows, _RequestRegistry(registry), *args
         if self._is_one_stored_view(config, features):
-            return super().get_online_features(config, features, *args, **kwargs)
-        return _finish(self._gather(True, config, features, *args, **kwargs))
+            return super().get_online_features(*request, **kwargs)
+        return _finish(self._gather(True, *request, **kwargs))
 
-    async def get_online_features_async(self, *args: Any, **kwargs: Any) -> Any:
-        return await self._gather(False, *args, **kwargs)
+    async def get_online_features_async(
+        self, config: RepoConfig, features: Any, entity_rows: Any, registry: Any, *args: Any, **kwargs: Any
+    ) -> Any:
+        return await self._gather(False, config, features, entity_rows, _RequestRegistry(registry), *args, **kwargs)
 
     async def close(self) -> None:
         if client := self._clients.pop(os.getpid(), None):
