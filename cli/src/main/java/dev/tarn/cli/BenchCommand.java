@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
             DenseBenchCommand.class,
             SavingsBenchCommand.class,
             GatewayBenchCommand.class,
+            MergesBenchCommand.class,
             ControlBenchCommand.class,
             PushSpeedCommand.class,
             PushCostCommand.class,
