@@ -2,9 +2,12 @@
 
 import asyncio
 import socket
+import ssl
+import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -29,6 +32,7 @@ class Server:
         self.script: list[list[bytes]] = []
         self.heads: list[str] = []
         self.connections = 0
+        self.tls: ssl.SSLContext | None = None
         self.closed = threading.Event()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -39,8 +43,11 @@ class Server:
                 self.connections += 1
                 threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
 
+    def _secure(self, connection: socket.socket) -> socket.socket:
+        return self.tls.wrap_socket(connection, server_side=True) if self.tls else connection
+
     def _serve(self, connection: socket.socket) -> None:
-        with suppress(OSError), connection, connection.makefile("rb") as requests:
+        with suppress(OSError), self._secure(connection) as connection, connection.makefile("rb") as requests:
             pieces: list[bytes] = []
             while CLOSE not in pieces and (first := requests.readline()):
                 head = first + b"".join(iter(requests.readline, b"\r\n"))
@@ -130,6 +137,36 @@ def test_a_url_may_have_a_login_and_a_path(server: Server, connect: Callable[...
     connect(server.url.replace("//", "//ann:p%40ss@") + "/tarn/")("get", 1)
     assert server.heads[0].startswith("POST /tarn/v1/datasets/d/get HTTP/1.1")
     assert "authorization: Basic YW5uOnBAc3M=" in server.heads[0]
+
+
+def certificate(folder: Path, name: str) -> Path:
+    """Self-signed, for 127.0.0.1."""
+    request = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem"
+    command = [*request.split(), "-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run(command, cwd=folder, check=True, capture_output=True)
+    return folder / f"{name}.pem"
+
+
+def test_a_password_goes_only_to_a_gateway_of_the_cluster(
+    server: Server, connect: Callable[..., Run], tmp_path: Path
+) -> None:
+    own, other, password = certificate(tmp_path, "own"), certificate(tmp_path, "other"), tmp_path / "password"
+    server.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.tls.load_cert_chain(own, own.with_suffix(".key"))
+    server.script = [[ok()], [ok()]]
+    url = server.url.replace("http", "https")
+    password.write_text("first\n")
+    with pytest.raises(tarn.TarnError, match="CERTIFICATE_VERIFY_FAILED"):
+        connect(url, credentials=tarn.Credentials(password, other))("get", 1)
+    with pytest.raises(ValueError, match="only to https"):
+        connect(server.url, credentials=tarn.Credentials(password, own))("get", 1)
+
+    run = connect(url, credentials=tarn.Credentials(password, own))
+    run("get", 1)
+    password.write_text("second")
+    run("get", 1)
+    assert [head.split("Bearer ")[1].split()[0] for head in server.heads] == ["first", "second"]
+    assert server.connections == 2
 
 
 def test_many_tasks_share_a_bounded_number_of_connections_and_a_cancelled_one_spoils_none(server: Server) -> None:
