@@ -33,6 +33,10 @@ I first called a benched node back when Kafka showed a partition short of copies
 election and a session's timeout. The supervisor's own calls know after 1.4 s. They also let a new leader of the quorum fence a
 lost region at once, where Kafka starts every broker's session anew. With both, that pause fell from 12.2 s to 4.8 s.
 
+A hold looked free. On separate machines a disk dropped to 100 IOPS 12 s after another had been mended. The mended one sat out its
+hold, so the slow one was needed, and save p99 was three times the usual for 20 s. A first hold now gives way. Later ones don't, or two
+disks that are slow only under load would take turns.
+
 I took the brokers for the whole problem. Writes had recovered from a cut link, and a push still took 28 s: its clients allow a
 request 15 s, and spent that twice on a broker that they couldn't reach. They now drop a connection on which no byte has moved for
 3 s, and the push took 9 s.

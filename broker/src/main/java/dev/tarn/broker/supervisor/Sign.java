@@ -5,6 +5,7 @@ package dev.tarn.broker.supervisor;
  * the sign has been gone for a hold. The hold doubles with each quick relapse, so that nothing flaps.
  */
 final class Sign {
+    private static final long SHORTEST_HOLD_MS = 3_000;
     private static final long LONGEST_HOLD_MS = 600_000;
     private static final int HOLDS_OF_PROBATION = 6;
 
@@ -37,9 +38,25 @@ final class Sign {
             on = true;
             seenMs = nowMs;
         } else if (on && nowMs - seenMs > holdMs) {
-            on = false;
-            probationEndMs = nowMs + HOLDS_OF_PROBATION * holdMs;
+            release(nowMs);
         }
         return on;
+    }
+
+    /** Whether the verdict is on by the last observation, and not only held. */
+    boolean isBorneOut() {
+        return evidenceMs == sustainMs;
+    }
+
+    /** Ends a first hold early, if the sign has been gone for a while. One that has relapsed serves its time. */
+    void giveWay(long nowMs) {
+        if (on && holdMs == firstHoldMs && nowMs - seenMs > SHORTEST_HOLD_MS) {
+            release(nowMs);
+        }
+    }
+
+    private void release(long nowMs) {
+        on = false;
+        probationEndMs = nowMs + HOLDS_OF_PROBATION * holdMs;
     }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides, from one survey after another, who is slow and who should lead. It does no I/O, and is for one thread. */
 final class Verdicts {
@@ -51,6 +52,12 @@ final class Verdicts {
     }
 
     Verdict judge(Survey survey, long nowMs) {
+        // One that is slow now may need the place on the bench of one that only was.
+        List<Sign> signs = Stream.concat(slowDisks.values().stream(), slowRegions.values().stream())
+                .toList();
+        if (signs.stream().anyMatch(Sign::isBorneOut)) {
+            signs.forEach(sign -> sign.giveWay(nowMs));
+        }
         List<String> slow = survey.regions().stream()
                 .filter(region -> slowRegions.get(region).observe(survey.isSlow(region), nowMs))
                 .toList();

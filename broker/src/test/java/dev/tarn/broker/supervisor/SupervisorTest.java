@@ -151,6 +151,30 @@ class SupervisorTest {
     }
 
     @Test
+    void aMendedDiskMakesRoomForOneThatIsSlowNow() {
+        syncMs[4] = 100;
+        run(5_000);
+        syncMs[4] = 2;
+        assertThat(run(12_000).suspects()).containsOnlyKeys(nodes.get(4));
+        syncMs[5] = 100;
+        assertThat(run(2_500).suspects()).containsOnlyKeys(nodes.get(5));
+    }
+
+    @Test
+    void twoDisksThatAreSlowUnderLoadDoNotKeepTakingTurns() {
+        int changes = 0;
+        for (Set<NodeConfig> out = Set.of(); nowMs < 600_000; ) {
+            for (int node : List.of(4, 5)) {
+                syncMs[node] = out.contains(nodes.get(node)) || nowMs < node * node * 1_000L ? 2 : 100;
+            }
+            Set<NodeConfig> next = run(100).suspects().keySet();
+            changes += next.equals(out) ? 0 : 1;
+            out = next;
+        }
+        assertThat(changes).isBetween(2, 20);
+    }
+
+    @Test
     void aCopyThatIsNeededPlaysOn() {
         int[] replicas = {1, 2, 3};
         Bench bench = new Bench();
