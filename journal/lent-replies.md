@@ -1,0 +1,62 @@
+# Sending replies without a copy
+
+## The problem
+
+At 900,000 keys/s of 1 KB, a one-core server spent 28% of its time in `post_alloc_hook` and 3% in `_copy_from_iter`. The kernel
+takes fresh pages for each write to a socket and zeroes them, and on loopback the last core to touch them was the receiver's.
+Netty and Tarn's own network code together took under 5%. All figures are from one shared 32-core virtual machine.
+
+## What was tried
+
+A C sender on one core, 16 closed-loop callers, Zipf 0.99 over 500 MB, Cubic. CPU ns a key; the ranges are over six rounds in
+which the variants took turns, and the other figures over one or two.
+
+| How a reply leaves | 50 × 1 KB | 10 × 1 KB | 10 × 15 KB |
+|---|--:|--:|--:|
+| Copied to one buffer, then `write` | 542–822 | 1,464–1,740 | 7,200 |
+| `writev` from the mapping | 527, 681 | | 6,500 |
+| `vmsplice` of each entry from the mapping | 678, 777 | | 2,500 |
+| Copied to a ring of 2 MB, which is spliced | 493–826 | 1,587–1,860 | 6,000 |
+| The same, 8 MB | 466–650 | 1,521–1,863 | 4,500 |
+| **The same, 32 MB** | **465–538** | 1,573–1,741 | |
+| 8 MB on 4 KB pages | 481–662 | 1,459–1,825 | |
+| 8 MB of shared memory, sent by `sendfile`, which Netty offers | 506–632 | 1,622–1,774 | |
+
+A larger ring is faster: its lines have left the receivers' caches by the time they are written again. Below about 20 KB a
+reply gains nothing.
+
+## The choice
+
+One pool of 512 KB slabs, used in order, for replies from 20 KB. Splicing each large value straight from its file is better still at
+15 KB. It was not built, as a retired base's files are overwritten by the next push, and an entry of the same key at the same
+place would pass its checksum as the wrong version's.
+
+The kernel doesn't say when it has let go of spliced pages. An acknowledged byte may still sit unread in a local peer's socket, so the
+send queue's length proves nothing, and `MSG_ZEROCOPY` copies on loopback. So the caller returns a receipt with its next request.
+A slab whose connection closes first gets new pages. `ReplySlabsTest` fails without that.
+
+TLS has to see the bytes, so a secure cluster gains nothing.
+
+## Look-ups, in process
+
+`ReadService` driven by a loop, 50 keys of 1 KB from six partitions, replies written to a 32 MB ring. Median ns a key, in turns.
+
+| Ahead of the copy | |
+|---|--:|
+| Load every line of each entry, as before | 338 |
+| **Load each entry's two ends** | **315** |
+| Nothing | 342 |
+| The ends, and every second line; and the lines of the entry after next | 353; 351 |
+| The ends, then libc's `memcpy`; then a Vector API loop | 335; 316 |
+| No copy at all | 163 |
+
+Two steps toward flat look-ups were tried and dropped. Fetching the stream's and the base's slots in one round, by bare address, gave
+293 against 309. Reading the stream's index without bounds checks gave 155 and 167 against 177 and 169, at 40 B a value. Each gains
+about 2% of what a key costs a server, and each needs the index to wait for readers before it is freed.
+
+## Wrong guesses
+
+- That an event loop of our own would gain 16%, as it had in a prototype. Netty's share of the profile is 1.4 to 2.9%, so none was built.
+- That splicing had lost for good. It had been tried one small entry at a time, and under BBR.
+- That a thread waking every 0.8 ms would help now. It cut the longest wait for the core from 4.1 to 2.5 ms and cost 1.6% of it.
+  No run showed a better p99, so it was dropped again.
