@@ -58,5 +58,21 @@ about 2% of what a key costs a server, and each needs the index to wait for read
 
 - That an event loop of our own would gain 16%, as it had in a prototype. Netty's share of the profile is 1.4 to 2.9%, so none was built.
 - That splicing had lost for good. It had been tried one small entry at a time, and under BBR.
-- That a thread waking every 0.8 ms would help now. It cut the longest wait for the core from 4.1 to 2.5 ms and cost 1.6% of it.
-  No run showed a better p99, so it was dropped again.
+- That the gain on one server would carry over to six. With all six and their 18 clients busy, the same machine took 1,000 to
+  1,250 ns a key on the network thread, against 750 for one server. Waking a client alone took 10 µs a message.
+
+## The tail on one core
+
+A trace of the scheduler showed the network thread waiting up to 4 ms, one timer tick, behind the compiler, the seal of a push or
+the wiping of a retired base. Sleeps in Tarn's own long loops can't reach the compiler or the kernel. Six servers without a push,
+10 s a trial, switched within one run; p99 in ms:
+
+| Thousand keys/s a core | 700 | 750 | 850 | 950 |
+|---|--:|--:|--:|--:|
+| With those sleeps | 5.2 | 4.3 | 5.2 | |
+| **And a thread that wakes every 0.8 ms**, for 1.6% of the core | | 3.0 | 4.0, 3.8 | 4.9 |
+| Clients stay with a replica that has answered within 2 ms, so that requests share messages | 7.6; 6.3 with the thread | | 6.1; 6.4 | |
+| The same within 1 ms | 4.1 | | 3.6 with the thread | |
+
+The waking thread replaced the sleeps. Staying with a replica saved up to 9% of a server's CPU, but within 2 ms it more than doubled
+the median, and within 1 ms its gain was inside the noise. It was dropped.

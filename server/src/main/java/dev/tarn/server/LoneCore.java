@@ -1,6 +1,5 @@
 package dev.tarn.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.net.Shedder;
 import dev.tarn.protocol.get.GetService;
 import io.netty.buffer.ByteBuf;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a server's only core in small pieces. Left alone, Linux lets another thread keep it for a whole timer tick,
- * which is most of a read's 5 ms.
+ * which is most of a read's 5 ms. It also chooses anew whenever a thread wakes, so while there are reads, one wakes often.
  *
  * <p>The feed and the quick compiler get a lower priority, which spreads their bursts out. The optimising compiler runs
  * only while nothing else wants to, so that a read displaces it at once. That alone could leave a busy server in slow
@@ -29,6 +28,7 @@ final class LoneCore implements GetService {
             Pattern.compile("tarn-(server|live|log|caller)|kafka-|C1 Compiler|Notification");
     private static final int BACKGROUND_NICE = 10;
     private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+    private static final Duration WAKE_PERIOD = Duration.ofNanos(800_000);
     private static final long LATE_NANOS = 5_000_000;
     private static final long LATE_FOR_NANOS = 100_000_000;
     private static final int WATCHES_PER_SCAN = 20;
@@ -37,6 +37,7 @@ final class LoneCore implements GetService {
 
     private final GetService reads;
     private volatile boolean compilerHasWork;
+    private volatile boolean hasReads;
 
     // A lone core has one network thread, and only that touches these.
     private long turnStartNanos;
@@ -57,7 +58,8 @@ final class LoneCore implements GetService {
             return reads;
         }
         LoneCore core = new LoneCore(reads);
-        Thread.ofPlatform().daemon().name("tarn-core-watch").start(core::watch);
+        Scheduling.withShortSlices(
+                () -> Thread.ofPlatform().daemon().name("tarn-core-watch").start(core::watch));
         return core;
     }
 
@@ -66,6 +68,9 @@ final class LoneCore implements GetService {
         if (late && compilerHasWork && System.nanoTime() - turnStartNanos > READS_TURN_NANOS) {
             LockSupport.parkNanos(COMPILER_TURN_NANOS);
             turnStartNanos = System.nanoTime();
+        }
+        if (!hasReads) {
+            hasReads = true;
         }
         reads.serve(request, exchange);
     }
@@ -91,7 +96,15 @@ final class LoneCore implements GetService {
             } catch (IOException _) {
                 // A thread ended meanwhile.
             }
-            Uninterruptibles.sleepUninterruptibly(WATCH_PERIOD);
+            awaitNextRound();
+        }
+    }
+
+    private void awaitNextRound() {
+        Duration sleep = hasReads ? WAKE_PERIOD : WATCH_PERIOD;
+        hasReads = false;
+        for (long wakes = WATCH_PERIOD.dividedBy(sleep); wakes > 0; wakes--) {
+            LockSupport.parkNanos(sleep.toNanos());
         }
     }
 

@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.EntryLayout;
-import dev.tarn.protocol.runtime.Pause;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
@@ -122,7 +121,6 @@ final class BaseIndexer {
         for (int first = 0; first < block.hashes.length; first += BATCH) {
             position = insertBatch(block, first, Math.min(BATCH, block.hashes.length - first), position);
         }
-        Pause.forReads();
     }
 
     /** Looks at all home slots first, so that their cache misses overlap. Returns the position after the batch. */

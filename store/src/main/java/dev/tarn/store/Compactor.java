@@ -1,7 +1,6 @@
 package dev.tarn.store;
 
 import dev.tarn.protocol.TarnException;
-import dev.tarn.protocol.runtime.Pause;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -141,7 +140,6 @@ final class Compactor {
                 synchronized (table) {
                     table.relocate(hints, merged);
                 }
-                Pause.forReads();
             });
         } catch (TarnException e) {
             // Some keys now point to a segment that the table doesn't list.

@@ -1,6 +1,5 @@
 package dev.tarn.store;
 
-import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.store.StreamEntry.Kind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * end where chunks of the source did, so their epochs and clocks stay exact.
  */
 final class SegmentMerger {
-    private static final int PAUSE_EVERY_BYTES = 128 << 10;
 
     private final StreamTable table;
     private final FrameFile target;
@@ -21,7 +19,6 @@ final class SegmentMerger {
     private @Nullable HintBuffer hints = new HintBuffer();
     private StreamState end = StreamState.START;
     private long completeAt;
-    private int unpausedBytes;
 
     SegmentMerger(StreamTable table, FrameFile target, long trim, int chunkBytes) {
         this.table = table;
@@ -67,11 +64,6 @@ final class SegmentMerger {
         end = end.then(source.end());
         if (chunk.size() - FeedChunk.HEADER_BYTES >= chunkBytes) {
             flush();
-        }
-        unpausedBytes += source.frame().size();
-        if (unpausedBytes >= PAUSE_EVERY_BYTES) {
-            unpausedBytes = 0;
-            Pause.forReads();
         }
     }
 

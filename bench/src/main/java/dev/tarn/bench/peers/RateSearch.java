@@ -21,7 +21,8 @@ final class RateSearch {
     private static final double LOWEST_SHARE = 0.1;
 
     enum Length {
-        WARMUP(4),
+        /** Long enough for a compiler that shares a server's one core. */
+        WARMUP(8),
         SHORT(2),
         WHOLE(Load.WINDOW_SECONDS);
 

@@ -9,7 +9,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
-import dev.tarn.protocol.runtime.Pause;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.work.Activity;
@@ -229,9 +228,7 @@ final class LogReader {
         RecordScreen screen = replica.screen();
         Supplier<StreamWriter.Written> job = () -> {
             host.room().takeForStream(replica.id().datasetId(), batch.bytes());
-            StreamWriter.Written written = replica.writer().write(batch.records(), screen, schemasCurrent);
-            Pause.forReads();
-            return written;
+            return replica.writer().write(batch.records(), screen, schemasCurrent);
         };
         // Catching up isn't paced: a replica does that from the log only while no peer serves with more.
         Lane lane = replica.view().caughtUp()
