@@ -1,0 +1,33 @@
+# A popular or huge prefix
+
+## The problem
+
+`--place-by` sends all of a member's reads to one slice. More servers then don't help a popular member, and since a
+batch-get of any other dataset touches nearly every slice, one member can slow them all. The client's limit didn't see it: it
+follows the quickest recent read, and other members' reads stay quick.
+
+## Reads
+
+| Option | Result |
+|---|---|
+| `tarn dataset quota` | Exists, but must be set beforehand, and refuses every member alike |
+| A fixed rate for each prefix | Not built: it would refuse reads that the server has time for, and a held value costs far less than a sent one |
+| A limit for each partition | Not built: it also refuses the other members of that partition |
+| More copies of a hot partition | Not built: a copy takes minutes, and a crowd arrives in seconds |
+| **A rate for the prefix that has most of a thread's keys, only while others queue** | Chosen. A majority vote finds it in constant space, and reads of other datasets pay one addition |
+
+The server's limit alone was not enough. In `tarn chaos hot-prefix`, 1,718 of about 4,000 reads of other members failed,
+because the refusals made the client throttle the whole dataset. With a limit of its own in the client for each popular prefix,
+3 failed. Both runs were on a machine with a load average of 70 to 100, so their latencies say nothing.
+
+The client's first rule was an eighth of recent reads. On 1,500 servers a member with a twentieth already brings 25 times a
+slice's usual load, so the threshold is now under 1%.
+
+## Rows
+
+| Option | Result |
+|---|---|
+| A check in the pusher | No Spark task sees more than its share, and none knows the servers' disks |
+| A check of the manifest | Too late: servers load a push while it is written |
+| The existing abort when regions are full | By then every dataset on those servers has stalled, and the regions count as unhealthy |
+| **The controller watches each partition's bytes as they arrive** | Chosen. It stops at half of the free disk, since the next version couldn't be loaded beside a larger one |
