@@ -1,7 +1,7 @@
 package dev.tarn.client;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * reads overlap. One lane's thread uses it.
  */
 final class HotKeys {
+    /** Nothing is ever added to it. */
+    static final Queue<Read> NO_READS = new ArrayDeque<>(0);
+
     private static final int SLOTS = 64;
     /** Two ticks of the clock, so that at least one whole millisecond has passed. */
     private static final long SLOW_MS = 2;
@@ -23,7 +26,7 @@ final class HotKeys {
         private final long hash;
         private final long sharedFromMs;
         private @Nullable Read leader;
-        private List<Read> followers = List.of();
+        private Queue<Read> followers = NO_READS;
         private long hotUntilMs = Long.MIN_VALUE;
 
         private Flight(Read leader, long sharedFromMs) {
@@ -33,10 +36,10 @@ final class HotKeys {
         }
 
         /** Returns the followers, the first time. */
-        List<Read> end(long nowMs) {
-            List<Read> waiting = followers;
+        Queue<Read> end(long nowMs) {
+            Queue<Read> waiting = followers;
             hotUntilMs = waiting.isEmpty() ? hotUntilMs : nowMs + HOT_FOR_MS;
-            followers = List.of();
+            followers = NO_READS;
             leader = null;
             return waiting;
         }
@@ -53,7 +56,7 @@ final class HotKeys {
             return false;
         }
         if (flight.followers.isEmpty()) {
-            flight.followers = new ArrayList<>();
+            flight.followers = new ArrayDeque<>();
         }
         return flight.followers.add(read);
     }

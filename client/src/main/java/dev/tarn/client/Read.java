@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import java.util.Queue;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
@@ -182,7 +183,9 @@ final class Read implements Runnable, ReadLimit.Applicant {
     private void finish(long nowMs) {
         end(nowMs);
         Answers answers = get.finish(reader.router, nowMs);
-        for (Read follower : takeFollowers(nowMs)) {
+        // Each is let go once it has its copy, or the copies of a large value would all be on the heap at once.
+        Queue<Read> followers = takeFollowers(nowMs);
+        for (Read follower = followers.poll(); follower != null; follower = followers.poll()) {
             follower.end(nowMs);
             reader.delivery.deliver(follower.request, get.route(), follower.get.batch, answers.detached());
         }
@@ -216,8 +219,8 @@ final class Read implements Runnable, ReadLimit.Applicant {
         }
     }
 
-    private List<Read> takeFollowers(long nowMs) {
-        return led == null ? List.of() : led.end(nowMs);
+    private Queue<Read> takeFollowers(long nowMs) {
+        return led == null ? HotKeys.NO_READS : led.end(nowMs);
     }
 
     /** What fails or holds up this read, such as its session, may not concern them. */
