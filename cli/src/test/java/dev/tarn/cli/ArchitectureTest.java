@@ -63,7 +63,7 @@ class ArchitectureTest {
             push       | protocol log records client
             input      | protocol records log client push
             status     | protocol security records client
-            gateway    | protocol security net records client status
+            gateway    | protocol security net log records client status
             local      | protocol security client
             """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {

@@ -193,8 +193,13 @@ final class Reader implements ReadSource {
         return named != null || request.view() != null ? named : ownCache;
     }
 
-    /** A thread keeps to one lane while that keeps up, so that its reads share messages. One that blocks looks for an idle lane. */
+    /** A lane keeps its own reads. Another thread keeps to one lane while that keeps up, so that its reads share messages. One that blocks looks for an idle lane. */
     private ReadLane chooseLane(boolean blocking) {
+        for (ReadLane lane : lanes) {
+            if (lane.lane.isCurrent()) {
+                return lane;
+            }
+        }
         int usual = (int) (Thread.currentThread().getId() % lanes.length);
         for (int i = 0; lanes.length > 1 && i < lanes.length; i++) {
             ReadLane lane = lanes[(usual + i) % lanes.length];

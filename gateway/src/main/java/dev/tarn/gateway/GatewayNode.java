@@ -1,28 +1,37 @@
 package dev.tarn.gateway;
 
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
+import dev.tarn.net.NettyLanes;
+import dev.tarn.net.NettyTransport;
 import dev.tarn.net.Tls;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import java.security.SecureRandom;
 
 /** Serves HTTP and the Redis protocol through a client in its own region. It stores nothing. */
 public final class GatewayNode implements RunningNode {
+    private final NettyTransport transport;
+    private final Log log;
     private final TarnClient client;
     private final ClusterDatasets datasets;
     private final Listeners listeners;
 
-    private GatewayNode(TarnClient client, @Nullable Tls tls, MeterRegistry metrics) {
-        this.client = client;
+    private GatewayNode(ClusterConfig cluster, String region, MeterRegistry metrics) {
+        transport = new NettyTransport(cluster, 1);
+        log = new KafkaLog(cluster, region);
+        NettyLanes lanes = new NettyLanes(transport, Runtime.getRuntime().availableProcessors());
+        client = TarnClient.start(cluster, region, transport.loop(), transport, lanes.lanes(), log, new SecureRandom());
         datasets = new ClusterDatasets(client);
-        listeners = new Listeners(datasets, GatewayLimits.DEFAULT, tls, metrics);
+        listeners = new Listeners(lanes.shareThreads(), datasets, GatewayLimits.DEFAULT, Tls.of(cluster), metrics);
     }
 
     public static GatewayNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
-        GatewayNode gateway = new GatewayNode(TarnClient.start(cluster, node.region()), Tls.of(cluster), metrics);
+        GatewayNode gateway = new GatewayNode(cluster, node.region(), metrics);
         try {
             gateway.listeners.listenHttp(
                     new InetSocketAddress(node.listen(), node.port()), node.host(), gateway.datasets);
@@ -46,5 +55,7 @@ public final class GatewayNode implements RunningNode {
         listeners.drain();
         listeners.close();
         client.close();
+        log.close();
+        transport.close();
     }
 }

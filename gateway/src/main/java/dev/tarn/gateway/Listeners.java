@@ -26,15 +26,21 @@ final class Listeners implements AutoCloseable {
     /** How long a stopping gateway still takes requests on open connections, since one may be on its way. */
     private static final Duration NOTICE = Duration.ofSeconds(1);
 
-    private final EventLoopGroup eventLoops =
-            Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors());
+    private final EventLoopGroup eventLoops;
     private final ChannelGroup listening = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connected = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Datasets datasets;
     private final @Nullable Tls tls;
     private final Resources resources;
 
-    Listeners(Datasets datasets, GatewayLimits limits, @Nullable Tls tls, MeterRegistry metrics) {
+    /** Closing it stops the event loops. */
+    Listeners(
+            EventLoopGroup eventLoops,
+            Datasets datasets,
+            GatewayLimits limits,
+            @Nullable Tls tls,
+            MeterRegistry metrics) {
+        this.eventLoops = eventLoops;
         this.datasets = datasets;
         this.tls = tls;
         resources = new Resources(limits, tls == null ? null : tls.keyring(), metrics);

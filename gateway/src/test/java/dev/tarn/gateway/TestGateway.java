@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tarn.net.Sockets;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -27,6 +28,7 @@ final class TestGateway implements AutoCloseable {
 
     TestGateway(int connections, Duration patience) {
         listeners = new Listeners(
+                Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors()),
                 datasets,
                 new GatewayLimits(connections, BUFFER_BYTES, patience, patience.multipliedBy(2)),
                 null,

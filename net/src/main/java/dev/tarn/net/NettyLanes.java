@@ -4,12 +4,17 @@ import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Lane;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -53,6 +58,23 @@ public final class NettyLanes implements AutoCloseable {
 
     public List<Lane> lanes() {
         return List.copyOf(lanes);
+    }
+
+    /**
+     * The lanes' threads, for a server whose requests lead to reads. Those then stay on the thread of their connection,
+     * which saves two wake-ups. Stopping the group ends the lanes.
+     */
+    public EventLoopGroup shareThreads() {
+        Iterator<NettyLane> remaining = lanes.iterator();
+        return new MultithreadEventLoopGroup(lanes.size(), (Executor) null) {
+            @Override
+            protected EventLoop newChild(Executor unused, Object... none) {
+                LendableEventLoop loop = remaining.next().loop;
+                // A request may come at any time, so the loop never rests.
+                loop.awaited.incrementAndGet();
+                return loop;
+            }
+        };
     }
 
     private List<Link> linksTo(String address) {
