@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyLanes implements AutoCloseable {
     private static final int SERVERS_WITH_OWN_CONNECTIONS = 64;
-    private static final int POOLED_BYTES = 16 << 20;
+    private static final int MOST_POOLED_BYTES = 16 << 20;
+    /** All lanes' pools together take at most one part in so many of the heap. */
+    private static final int HEAP_PARTS = 16;
 
     private final NettyTransport transport;
     private final UnaryOperator<String> detour;
@@ -51,8 +53,9 @@ public final class NettyLanes implements AutoCloseable {
         this.detour = detour;
         this.transport = transport;
         ThreadFactory factory = new DefaultThreadFactory("tarn-reader", true);
+        int pooledBytes = (int) Math.min(MOST_POOLED_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PARTS / threads);
         for (int index = 0; index < threads; index++) {
-            lanes.add(new NettyLane(index, new LendableEventLoop(factory, Sockets.ioHandlers())));
+            lanes.add(new NettyLane(index, new LendableEventLoop(factory, Sockets.ioHandlers()), pooledBytes));
         }
     }
 
@@ -101,10 +104,11 @@ public final class NettyLanes implements AutoCloseable {
     private final class NettyLane implements Lane {
         private final int index;
         private final LendableEventLoop loop;
-        private final ArrayPool pool = new ArrayPool(POOLED_BYTES);
+        private final ArrayPool pool;
         private final BiFunction<GetReply, @Nullable Throwable, Integer> onEnd;
 
-        NettyLane(int index, LendableEventLoop loop) {
+        NettyLane(int index, LendableEventLoop loop, int pooledBytes) {
+            pool = new ArrayPool(pooledBytes);
             this.index = index;
             this.loop = loop;
             onEnd = (reply, failure) -> {
