@@ -55,10 +55,13 @@ class ExplainIT {
     @Test
     void expiredWritesSaySo() {
         run("", "dataset create fading --bytes --partitions 1 --ttl 1s");
-        run("{'key':'k','value':'dg=='}", "write fading -");
+        // Long enough to be packed in the log.
+        String value = "dnZ2".repeat(2_000);
+        run("{'key':'k','value':'" + value + "'}", "write fading -");
         JsonNode found = explain("fading k", now -> now.at("/counts/expired").asInt() == 1);
         assertThat(found.get("value").isNull()).isTrue();
         assertThat(found.get("push").isNull()).isTrue();
+        assertThat(found.at("/writes/0/fields").asText()).isEqualTo(value);
     }
 
     @Test

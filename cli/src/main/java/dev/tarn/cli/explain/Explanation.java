@@ -77,7 +77,7 @@ public final class Explanation {
         }
         StreamScan.read(client, dataset, partition, from, page.getPosition(), (write, logged) -> {
             if (logged.offset() >= cut) {
-                history.passTo(logged.appendTimeMs());
+                history.pass(write, logged);
             }
             if (write.getKey().equals(key) && !write.hasHeartbeat() && isSound(write)) {
                 history.add(write, logged.offset(), logged.appendTimeMs());
@@ -143,7 +143,7 @@ public final class Explanation {
                                 ? Instant.ofEpochMilli(write.getEventMs()).toString()
                                 : null);
         if (write.hasPut()) {
-            json.set("fields", row(write.getPut()));
+            json.set("fields", row(ByteString.copyFrom(StreamRecords.row(write))));
         } else if (!write.hasDelete()) {
             json.set(
                     "fields",

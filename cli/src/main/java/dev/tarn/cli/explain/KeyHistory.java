@@ -1,5 +1,9 @@
 package dev.tarn.cli.explain;
 
+import dev.tarn.log.LogRecord;
+import dev.tarn.store.LogClock;
+import dev.tarn.protocol.batch.PackedValues;
+import java.nio.ByteBuffer;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.StreamRecord;
@@ -65,6 +69,7 @@ final class KeyHistory {
     /** The last put or delete that counted. */
     private @Nullable Entry whole;
 
+    private LogClock clock = LogClock.at(0);
     private boolean hidesPush;
     private long order = Long.MIN_VALUE;
     private long expiresMs = Long.MAX_VALUE;
@@ -82,14 +87,15 @@ final class KeyHistory {
         } else if (!rules.orderBy.isEmpty() && (hidesPush ? earlier.getRow().hasInline() : origin.hasPushedRow())) {
             order = rules.codec
                     .orderColumn()
-                    .ofValue((hidesPush ? earlier.getRow().getInline() : origin.getPushedRow()).asReadOnlyByteBuffer())
+                    .ofValue(hidesPush ? ByteBuffer.wrap(PackedValues.unpack(earlier.getRow().getInline().toByteArray())) : origin.getPushedRow().asReadOnlyByteBuffer())
                     .orElse(order);
         }
     }
 
     /** For each record of the partition, whichever its key. */
-    void passTo(long timeMs) {
-        if (timeMs >= expiresMs) {
+    void pass(StreamRecord record, LogRecord logged) {
+        clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
+        if (clock.expiry().latestMs() >= expiresMs) {
             expiresMs = Long.MAX_VALUE;
             undoApplied(Effect.EXPIRED);
         }
