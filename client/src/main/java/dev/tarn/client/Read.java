@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import java.util.Queue;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
@@ -9,6 +8,7 @@ import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**

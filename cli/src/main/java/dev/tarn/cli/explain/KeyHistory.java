@@ -1,16 +1,16 @@
 package dev.tarn.cli.explain;
 
 import dev.tarn.log.LogRecord;
-import dev.tarn.store.LogClock;
-import dev.tarn.protocol.batch.PackedValues;
-import java.nio.ByteBuffer;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.store.LogClock;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -87,7 +87,11 @@ final class KeyHistory {
         } else if (!rules.orderBy.isEmpty() && (hidesPush ? earlier.getRow().hasInline() : origin.hasPushedRow())) {
             order = rules.codec
                     .orderColumn()
-                    .ofValue(hidesPush ? ByteBuffer.wrap(PackedValues.unpack(earlier.getRow().getInline().toByteArray())) : origin.getPushedRow().asReadOnlyByteBuffer())
+                    .ofValue(
+                            hidesPush
+                                    ? ByteBuffer.wrap(PackedValues.unpack(
+                                            earlier.getRow().getInline().toByteArray()))
+                                    : origin.getPushedRow().asReadOnlyByteBuffer())
                     .orElse(order);
         }
     }
