@@ -9,6 +9,7 @@ took turns with Valkey's, on 8 cores of a machine that other work kept at a load
 | Plain sockets and llhttp | One key took 1.7 ms through httpx, and 0.6 ms through redis-py from the same gateway | 3.1 ms |
 | Whole values when every field is named; buffers that grow once; Cubic for replies | The same request without `fields` took 0.85 ms less | 1.9 ms |
 | Plain numbers read without pyarrow | The caller's CPU time: 0.83 ms with it, and 0.22 ms for the bytes alone | 1.45 times Valkey, from 1.75 |
+| The gateway's connections on its client's threads | A read woke six threads, where Valkey's wakes two | 1.2 to 1.3 times Valkey |
 
 **A wrong guess:** in a loop over one reply, the whole Python side took 84 µs, so pyarrow looked innocent. A real caller sleeps
 while it waits, and wakes with cold caches. pyarrow's long path then costs seven times as much. `_numbers.py` reads only
