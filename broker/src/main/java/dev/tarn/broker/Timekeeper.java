@@ -128,7 +128,7 @@ final class Timekeeper implements AutoCloseable {
             answers.put(
                     node,
                     transport
-                            .call(node.host() + ":" + node.guardPort(), ASK, TIMEOUT_MS)
+                            .call(node.guardAddress(), ASK, TIMEOUT_MS)
                             .handle((reply, failure) -> failure == null
                                     ? Optional.of(heard(
                                             node, sentMs, reply.getNodeReport().getClock()))

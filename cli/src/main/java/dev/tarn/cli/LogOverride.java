@@ -86,6 +86,6 @@ final class LogOverride extends Subcommand {
     }
 
     private static Reply call(NettyTransport transport, NodeConfig node, Call.Builder call, long timeoutMs) {
-        return await(transport.call(node.host() + ":" + node.guardPort(), call.build(), timeoutMs));
+        return await(transport.call(node.guardAddress(), call.build(), timeoutMs));
     }
 }

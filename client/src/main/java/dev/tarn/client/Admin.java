@@ -302,7 +302,7 @@ public final class Admin {
 
     /** Asks a controller or a log node how it stands. */
     public CompletableFuture<NodeReport> describeNode(NodeConfig node, Duration timeout) {
-        String address = node.role() == Role.LOG ? node.host() + ":" + node.guardPort() : node.address();
+        String address = node.role() == Role.LOG ? node.guardAddress() : node.address();
         return transport
                 .call(address, Call.newBuilder().setDescribeNode(NOTHING).build(), timeout.toMillis())
                 .thenApply(Reply::getNodeReport);

@@ -44,7 +44,7 @@ public interface ClockDoubts {
         Call call =
                 Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
         return transport
-                .call(node.host() + ":" + node.guardPort(), call, TIMEOUT_MS)
+                .call(node.guardAddress(), call, TIMEOUT_MS)
                 .handle((reply, failure) ->
                         failure == null ? Optional.of(reply.getNodeReport().getClock()) : Optional.empty());
     }

@@ -130,6 +130,7 @@ public final class GetDocument implements Json.Content {
         json.writeNumberField("version", result.version());
         json.writeNumberField("lag_ms", result.lagMs());
         json.writeStringField("session", token(options));
+        json.writeNumberField("stream_lag_ms", result.streamLagMs());
     }
 
     /** A held push is read in no session. */

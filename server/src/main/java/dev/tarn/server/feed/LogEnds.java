@@ -85,6 +85,11 @@ public final class LogEnds {
             return expected;
         }
 
+        /** For a pause in the questions, which must not count as a time without proofs. */
+        void rest() {
+            asked = false;
+        }
+
         private void answered(NodeConfig node, ProvenEnd answer, long asOfMs) {
             if (answer.getCopiesCount() > 0) {
                 boolean first = copies.isEmpty();

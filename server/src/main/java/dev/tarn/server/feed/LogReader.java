@@ -98,6 +98,9 @@ final class LogReader {
         // On the same tick for all of this server's partitions, so that they travel in one request.
         long nextMs = (Math.floorDiv(sentMs, HEARTBEAT_MS) + 1) * HEARTBEAT_MS;
         Runnable next = () -> activity.after(Math.max(0, nextMs - host.nowMs()), this::heartbeat);
+        if (!needsDating()) {
+            ends.rest();
+        }
         if (!needsRecord() && (!needsDating() || askForEnd())) {
             next.run();
             return;
