@@ -175,6 +175,33 @@ class ServerDiskIT {
     }
 
     @Test
+    void aDatasetLargerThanMemoryIsReadFromTheDiskThroughOverwritesAndACrash() {
+        Dataset dataset = create("dense", 2);
+        int keys = 200;
+        PushJob job = await(PushJob.begin(client, "dense", AsOf.NOW, 0));
+        TaskWriter task = job.newTask(8 << 20);
+        IntStream.range(0, keys).forEach(i -> task.put(key(i), large(i)));
+        await(job.commit(List.of(await(task.finish()))));
+        LocalNode server = node("west-server-1");
+        soon().until(() -> metric(server, "tarn_server_direct_bytes") >= (long) keys * LARGE_BYTES);
+        for (int i = 0; i < 200; i++) {
+            client.raw("dense").put(key(i % 50), large(keys + i % 50));
+        }
+        cluster.local().kill(List.of(server));
+        cluster.local().up();
+
+        soon().untilAsserted(() -> {
+            try (TarnClient fresh = TarnClient.connect(cluster.config(), "west")) {
+                IntStream.range(0, keys)
+                        .forEach(i -> assertThat(read(fresh, "dense", i)).isEqualTo(large(i < 50 ? keys + i : i)));
+            }
+            assertThat(metric(server, "tarn_read_cold_keys_total")).isGreaterThan(keys / 2);
+        });
+        assertThat(cluster.run("verify", "dense").stdout()).contains("6 replicas agree on " + keys + " keys");
+        delete(dataset);
+    }
+
+    @Test
     void aPushThatNoRegionHasRoomForIsAbortedAndDeleted() {
         Dataset dataset = create("huge", 2);
         assertThatThrownBy(() -> {

@@ -94,6 +94,12 @@ final class FileAppender {
         }
     }
 
+    /** At once, for a file that was written through the page cache. Most of that is on the disk already. */
+    synchronized void sendAll() {
+        Libc.startWriting(path, sent, written);
+        sent = written;
+    }
+
     /** For a file that is all on the disk. */
     synchronized void finish() {
         if (isDirect()) {

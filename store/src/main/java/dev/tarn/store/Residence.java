@@ -98,6 +98,7 @@ public final class Residence {
         cache = entries;
         if (state != State.DIRECT) {
             state = State.DIRECT;
+            files.get().forEach(file -> file.appender().sendAll());
             mappings.get().forEach(Mapping::unload);
         }
         List<FrameFile> all = files.get();

@@ -141,8 +141,9 @@ public final class Room {
         return outgrown.getOrDefault(datasetId, "");
     }
 
+    /** Also while nothing is written, so that a region is known to be full before it is needed. */
     boolean streamsStalled() {
-        return clockMs.getAsLong() < streamsStalledUntilMs;
+        return spareBytes.get() < 0 || clockMs.getAsLong() < streamsStalledUntilMs;
     }
 
     boolean basesStalled() {

@@ -66,11 +66,6 @@ public final class Trash {
         }
     }
 
-    /** What has lost its name, and still takes space. */
-    public static long backlogBytes() {
-        return BACKLOG_BYTES.get();
-    }
-
     /** One that has a second name, as in a backup, must stay whole. */
     private static boolean isLarge(Path path) throws IOException {
         return Files.isRegularFile(path, NOFOLLOW_LINKS)
