@@ -5,7 +5,8 @@ set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
 root=$here/../..
-work=$(mktemp -d "$1/tarn-rocksdb-XXXXXX")
+mkdir -p "$1"
+work=$(mktemp -d "$(realpath "$1")/tarn-rocksdb-XXXXXX")
 trap 'rm -rf "$work"' EXIT
 
 "$root/tarn" --version >/dev/null

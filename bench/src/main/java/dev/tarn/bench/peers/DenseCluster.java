@@ -34,7 +34,7 @@ final class DenseCluster implements AutoCloseable {
 
     /** Pins this process to the cores that the server doesn't have. */
     DenseCluster(Path parent, Cores cores, long heapBytes, long memoryBytes) throws IOException {
-        onDisk = Files.createTempDirectory(parent, "tarn-dense-");
+        onDisk = Files.createTempDirectory(Files.createDirectories(parent), "tarn-dense-");
         inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "tarn-dense-");
         cluster = LocalCluster.create(
                 onDisk,
