@@ -34,7 +34,29 @@ shows a data frame to a writer only in its older kind of write, which is why `Co
 
 ## What it doesn't save
 
-- **Streamed writes stay plain.** All versions share them, so they can't use a version's dictionary. We underrated this: updates
-  aimed at the popular keys soon supply most answers. After 15 s of 1,000 a second, a key cost about 10.7 KB on the wire where it
-  had cost 3.6. zstd without a dictionary would suit them, but each leader would have to decode every write to check it.
 - **Views decode on the server**, about 20 µs a record. Compressing fields apart would avoid that; we didn't try it.
+
+## Streamed puts
+
+These stayed plain at first, since all versions share them and so they can't use a version's dictionary. We underrated that:
+updates aimed at the popular keys soon supply most answers. After 15 s of 1,000 a second, a key cost 10.7 KB on the wire where
+it had cost 3.6. Without a dictionary, on a shared machine:
+
+| 15 KB of an embedding and named features | Ratio | µs to compress |
+|---|--:|--:|
+| **Level 1** | 2.82 | 59 |
+| Level 3 | 2.83 | 74 |
+| Level 6 | 2.91 | 202 |
+| Level 12 | 2.98 | 1,242 |
+
+| Option | Against it |
+|---|---|
+| Kafka's compression of batches | It ends at the leader, and saves nothing in the feed, the stores or replies |
+| A dictionary for each dataset, about 4.3 times | It would put samples of users' data in the control state, which all copy, and which outlives those rows |
+| A new kind of entry | Every path that copies an entry unread would need to know it, and so would deltas, parts and checkpoints |
+| zstd's magic number as the sign, as in a base | Users store zstd frames, and stores of 0.1.0 hold them plain |
+| **A mark of eight bytes in the value** | A value that happens to start with it must be packed, whatever it costs |
+
+A leader unpacks each value once to check it. Refusing to pack past a ratio of 32 would bound that work, but leave the sparsest
+vectors plain, so they are padded instead. We first unpacked at checkpoints, which undid the gain for a dataset that is only
+streamed; bases now take packed values too.

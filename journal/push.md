@@ -42,6 +42,15 @@ with a part of a block for every partition. Spreading rows over temporary files 
 full blocks with any heap, but writes all data once more. Instead threads share writers, with a lock for each partition, and
 there are only as many writers as can fill whole blocks. The same case then has one writer, and blocks of 256 KiB.
 
+That was not enough, since the log syncs three files for each partition in a request. With the topic already made, 1.2 GB took
+22.8 s into 1,024 partitions, and 4 to 5 s into 12. The same keys sorted by partition took 7.3 s, so the order was the cause.
+Blocks now gather by partition while the log is behind, and the longest run goes first: 6.5 s against 3.9, with a buffer of
+960 MiB in place of 512. All these are single runs on a shared machine.
+
+What remains is fixed: a broker makes a topic's partitions one by one, at 4 ms or more each where it leads, most of it in four
+fsyncs. A batch topic with fewer partitions than its dataset would avoid that, but each leader would read other partitions'
+blocks too. At the intended few GB a partition the fixed part doesn't show, so we left it.
+
 ## Repeating a task
 
 Kafka transactions would hide a dead attempt's blocks, but readers would stall behind each open one, and two speculative

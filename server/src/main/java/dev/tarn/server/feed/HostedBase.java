@@ -10,6 +10,7 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.BadPushException;
 import dev.tarn.store.Base;
+import dev.tarn.store.Residence;
 import dev.tarn.store.SpareBase;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -228,7 +229,9 @@ final class HostedBase {
 
     /** The same for a base that is needed no more. Its files may become the replica's spare. */
     CompletableFuture<Boolean> retire() {
-        boolean spare = stage == Stage.WHOLE
+        // A base that isn't in memory has no pages to hand on, and wiping it would slow reads from the disk.
+        boolean spare = whole().filter(base -> base.dataResidence().state() == Residence.State.MAPPED)
+                        .isPresent()
                 && !push.hasOver()
                 && replica.owner().spares().offer(replica.id(), push.getId(), diskBytes());
         long pushId = push.getId();
