@@ -69,6 +69,11 @@ final class DenseCluster implements AutoCloseable {
         }
     }
 
+    /** Doesn't wait for it. */
+    void launch(LocalNode node) {
+        cluster.start(List.of(node), Duration.ZERO);
+    }
+
     void kill(LocalNode node) {
         cluster.kill(List.of(node));
     }

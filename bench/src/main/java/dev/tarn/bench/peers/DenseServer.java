@@ -268,16 +268,16 @@ public final class DenseServer {
         return step("peak", (int) best.worst().keysPerSecond(), Load.WINDOW_SECONDS, () -> "");
     }
 
-    /** A second server copies every replica. It is stopped before it could take many reads. */
+    /** A second server starts during the reads, and copies every replica. It takes its share of them once it has. */
     private Step rebuild() {
-        cluster.awaitReady(List.of(cluster.peer()));
         Supplier<Double> copied = () -> Meters.sum(cluster.peer(), "tarn_server_disk_used_bytes");
-        Poll.until(Duration.ofMinutes(2), () -> copied.get() > 0);
-        Step step = step("rebuild", USUAL_KEYS_PER_SECOND, 20, () -> {
+        Step step = step("rebuild", USUAL_KEYS_PER_SECOND, 40, () -> {
+            cluster.launch(cluster.peer());
+            Poll.until(Duration.ofSeconds(20), () -> cluster.peer().metrics().isPresent() && copied.get() > 0);
             double bytes = -copied.get();
             Stopwatch watch = Stopwatch.createStarted();
             double whole = Meters.sum(server, "tarn_server_disk_used_bytes");
-            Poll.until(Duration.ofSeconds(20), () -> copied.get() > 0.9 * whole);
+            Poll.until(Duration.ofSeconds(25), () -> copied.get() > 0.9 * whole);
             bytes += copied.get();
             return String.format(
                     Locale.ROOT,
