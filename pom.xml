@@ -17,31 +17,35 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>security</module>
-    <module>net</module>
-    <module>records</module>
-    <module>log</module>
-    <module>memory-log</module>
-    <module>client</module>
-    <module>reader</module>
-    <module>push</module>
-    <module>spark</module>
-    <module>input</module>
-    <module>broker</module>
-    <module>log-faults</module>
-    <module>store</module>
-    <module>server</module>
-    <module>embedded</module>
-    <module>controller</module>
-    <module>status</module>
-    <module>gateway</module>
-    <module>local</module>
-    <module>testing</module>
-    <module>bench</module>
-    <module>verify</module>
-    <module>simulation</module>
-    <module>cli</module>
+    <module>core/protocol</module>
+    <module>core/security</module>
+    <module>core/net</module>
+    <module>core/records</module>
+    <module>core/log</module>
+    <module>core/store</module>
+
+    <module>nodes/broker</module>
+    <module>nodes/server</module>
+    <module>nodes/controller</module>
+    <module>nodes/status</module>
+    <module>nodes/gateway</module>
+
+    <module>clients/java</module>
+    <module>clients/reader</module>
+    <module>clients/embedded</module>
+    <module>clients/push</module>
+    <module>clients/spark</module>
+
+    <module>tools/input</module>
+    <module>tools/local</module>
+    <module>tools/cli</module>
+
+    <module>lab/memory-log</module>
+    <module>lab/fixtures</module>
+    <module>lab/log-faults</module>
+    <module>lab/bench</module>
+    <module>lab/verify</module>
+    <module>lab/simulation</module>
   </modules>
 
   <properties>

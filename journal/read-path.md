@@ -180,7 +180,7 @@ take 10 s of traffic to carry a million keys a second. [The journal](read-path.m
 The baseline is commit `5a9448e9b7c1f14314a4bbd8de6f4776cd6467f9`. It and `0fb2bc4` ran in turn on a 32-core machine,
 three times each with a fresh seed. The default local cluster of 3 × 4 servers took 10,000 batch-gets and 1,000 updates a second.
 
-    ./tarn bench bench/workloads/100x256B.toml --set seed=$RANDOM
+    ./tarn bench lab/bench/workloads/100x256B.toml --set seed=$RANDOM
 
 | | Worst p99 ms of each run | Server ns a key | Client ns a key | Save-to-readable p99 ms, in any window |
 |---|---|---|---|---|
@@ -194,7 +194,7 @@ TLS was measured once, at commit `37dd2e0`: with `--secure`, 2,862 server ns a k
 
 ## Through a push, a swap and a rollback
 
-    ./tarn bench bench/workloads/half-peak.toml --pin --servers 1 --clients 4 --set reads_per_second=8000
+    ./tarn bench lab/bench/workloads/half-peak.toml --pin --servers 1 --clients 4 --set reads_per_second=8000
 
 One server core reads 800,000 keys/s of 256 B, half of its peak above, and loads a push of 2 million keys. These are three runs
 of commit `98c2b9b` on a 32-core machine. No read failed or was wrong.

@@ -8,7 +8,7 @@ readonly STAMP=build/.stamp LOCK=build/.lock
 
 # Folders count too: a deleted source shows as a change of its folder.
 is_fresh() {
-  [[ -f $STAMP && -z $(find tarn scripts/build.sh deploy/jvm pom.xml ./*/pom.xml ./*/src/main -newer $STAMP -print -quit) ]]
+  [[ -f $STAMP && -z $(find tarn scripts/build.sh deploy/jvm pom.xml ./*/*/pom.xml ./*/*/src/main -newer $STAMP -print -quit) ]]
 }
 
 # The kernel drops the lock when its holder dies. macOS has lockf in place of flock.
@@ -24,11 +24,11 @@ replace() {
 
 install_jars() {
   local jar
-  for jar in cli/target/lib/*.jar; do
+  for jar in tools/cli/target/lib/*.jar; do
     replace "$jar" "build/lib/${jar##*/}"
   done
   for jar in build/lib/*.jar; do
-    [[ -f cli/target/lib/${jar##*/} ]] || rm "$jar"
+    [[ -f tools/cli/target/lib/${jar##*/} ]] || rm "$jar"
   done
 }
 
@@ -48,13 +48,13 @@ else
 fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
-rm -rf cli/target/lib
+rm -rf tools/cli/target/lib
 if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
-  mvn --quiet --batch-mode --threads 1C --projects cli --also-make -Pdist -Dmaven.test.skip package; then
+  mvn --quiet --batch-mode --threads 1C --projects tools/cli --also-make -Pdist -Dmaven.test.skip package; then
   echo "tarn: the build failed; Maven's messages are above."
   exit 1
 fi
-cp cli/target/tarn-cli-*.jar cli/target/lib/
+cp tools/cli/target/tarn-cli-*.jar tools/cli/target/lib/
 install_jars
 replace tarn build/tarn
 replace LICENSE build/LICENSE

@@ -13,17 +13,20 @@ rm -rf dist
 mkdir -p "dist/$name"
 cp -R build/{tarn,lib,LICENSE} "dist/$name"
 # Only tracked files, since keys may have been made under deploy/.
-git ls-files -z README.md CHANGELOG.md deploy docs examples python | tar --null -T - -cf - | tar -xf - -C "dist/$name"
-# The archive has no build folders.
-find "dist/$name"/{docs,examples} -name '*.md' -exec perl -pi -e 's|build/lib/|lib/|g; s|spark/target/|spark/|g' {} +
+git ls-files -z README.md CHANGELOG.md deploy docs examples | tar --null -T - -cf - | tar -xf - -C "dist/$name"
+(cd clients && git ls-files -z python ':!python/check' | tar --null -T - -cf -) | tar -xf - -C "dist/$name"
+# The archive has no build folders, and its clients are at the top.
+find "dist/$name"/{docs,examples} -name '*.md' \
+  -exec perl -pi -e 's|build/lib/|lib/|g; s|clients/spark/target/|spark/|g; s|clients/python(?!/check)|python|g' {} +
 
 # Modules that only their tests need are built too, and then left out.
-mvn --quiet --batch-mode --projects client,reader,embedded,push,spark --also-make -Dmaven.test.skip -Dmaven.install.skip \
+mvn --quiet --batch-mode --projects clients/java,clients/reader,clients/embedded,clients/push,clients/spark \
+  --also-make -Dmaven.test.skip -Dmaven.install.skip \
   "-DaltDeploymentRepository=release::file:$PWD/dist/maven" source:jar-no-fork deploy
 rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}
 
 mkdir "dist/$name/spark"
-cp "spark/target/tarn-spark-$version" "dist/$name/spark"
+cp "clients/spark/target/tarn-spark-$version" "dist/$name/spark"
 tar -czf "dist/$name.tar.gz" -C dist "$name"
 rm -r "dist/${name:?}"
 echo "Made dist/$name.tar.gz and dist/maven"

@@ -22,7 +22,7 @@ status=0
 
 lint_scripts() {
   if command -v shellcheck >/dev/null; then
-    shellcheck tarn .ci/run scripts/*.sh python/check
+    shellcheck tarn .ci/run scripts/*.sh clients/python/check
   else
     echo "Skipping the check of shell scripts: shellcheck is not installed."
   fi
@@ -39,10 +39,10 @@ check_alerts() {
 test_everything() {
   check_alerts || status=1
   lint_scripts || status=1
-  python/check || status=1
+  clients/python/check || status=1
   "${maven[@]}" --quiet spotless:check || status=1
   # Error Prone sees only what is compiled again.
-  rm -rf ./*/target/classes ./*/target/test-classes
+  rm -rf ./*/*/target/classes ./*/*/target/test-classes
   "${maven[@]}" -Plint -Dmaven.test.failure.ignore verify | tee $LOG || status=1
   # Warnings, failed tests and crashed test JVMs fail the run here, as Maven would skip the modules that come after.
   if grep -E '^\[(WARNING\] .*\.java:|ERROR\])' $LOG; then status=1; fi
@@ -51,7 +51,7 @@ test_everything() {
 test_classes() {
   local class file modules='' unit=None end_to_end=None
   for class; do
-    file=$(find ./*/src/test -name "${class%%#*}.java" -print -quit)
+    file=$(find ./*/*/src/test -name "${class%%#*}.java" -print -quit)
     [[ -n $file ]] || { echo "tarn: there is no test class named $class" >&2 && exit 1; }
     modules+=,${file%%/src/test/*}
     if [[ $file == *IT.java ]]; then end_to_end+=,$class; else unit+=,$class; fi
@@ -62,10 +62,10 @@ test_classes() {
 
 # How often a pattern occurs in the JUnit reports.
 count() {
-  cat /dev/null ./*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -cE "^ *<$1[ />]" || true
+  cat /dev/null ./*/*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -cE "^ *<$1[ />]" || true
 }
 
-rm -rf ./*/target/{surefire-reports,failsafe-reports,clusters}
+rm -rf ./*/*/target/{surefire-reports,failsafe-reports,clusters}
 if (($# == 0)); then test_everything; else test_classes "$@"; fi
 
 failed=$(count '(failure|error)')
