@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 exec >&2 </dev/null
 
-readonly STAMP=build/.stamp LOCK=build/.lock
+readonly STAMP=build/.stamp LOCK=build/.lock CLI=tools/cli/target LAB=lab/commands/target
 
 # Folders count too: a deleted source shows as a change of its folder.
 is_fresh() {
@@ -22,13 +22,14 @@ replace() {
   cmp -s "$1" "$2" || { cp "$1" build/.incoming && mv -f build/.incoming "$2"; }
 }
 
+# Makes the jars of the second folder those of the first.
 install_jars() {
   local jar
-  for jar in tools/cli/target/lib/*.jar; do
-    replace "$jar" "build/lib/${jar##*/}"
+  for jar in "$1"/*.jar; do
+    replace "$jar" "$2/${jar##*/}"
   done
-  for jar in build/lib/*.jar; do
-    [[ -f tools/cli/target/lib/${jar##*/} ]] || rm "$jar"
+  for jar in "$2"/*.jar; do
+    [[ -f $1/${jar##*/} ]] || rm "$jar"
   done
 }
 
@@ -37,7 +38,7 @@ if ! command -v mvn >/dev/null; then
   echo "tarn: needs Maven to build, and there is no mvn on the PATH. Install it: apt install maven, or brew install maven."
   exit 1
 fi
-mkdir -p build/lib/jvm
+mkdir -p build/lib/{jvm,lab}
 lock
 is_fresh && exit
 
@@ -48,14 +49,20 @@ else
 fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
-rm -rf tools/cli/target/lib
+rm -rf "${CLI:?}/lib" "${LAB:?}/lib"
 if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
-  mvn --quiet --batch-mode --threads 1C --projects tools/cli --also-make -Pdist -Dmaven.test.skip package; then
+  mvn --quiet --batch-mode --threads 1C --projects lab/commands --also-make -Pdist -Dmaven.test.skip package; then
   echo "tarn: the build failed; Maven's messages are above."
   exit 1
 fi
-cp tools/cli/target/tarn-cli-*.jar tools/cli/target/lib/
-install_jars
+cp $CLI/tarn-cli-*.jar $CLI/lib/
+cp $LAB/tarn-lab-*.jar $LAB/lib/
+# The lab keeps only what the release lacks.
+for file in "$CLI"/lib/*.jar; do
+  rm -f "$LAB/lib/${file##*/}"
+done
+install_jars $CLI/lib build/lib
+install_jars $LAB/lib build/lib/lab
 replace tarn build/tarn
 replace LICENSE build/LICENSE
 for file in deploy/jvm/*.options; do

@@ -14,8 +14,16 @@ echo "== The demo, from the archive, with the clone gone and an empty environmen
 clone/scripts/package.sh
 mv clone/dist .
 rm -rf clone
-tar -xzf dist/tarn-*.tar.gz
+tar -xzf dist/tarn-[0-9]*.tar.gz
 env -i PATH=/usr/bin:/bin "JAVA_HOME=$JAVA_HOME" "HOME=$work" "TARN_CROWDED=${TARN_CROWDED:-1}" tarn-*/tarn demo
+
+echo "== The lab, from its own archive alone"
+[[ -z $(find tarn-*/ -name 'tarn-lab-*' -o -name 'tarn-bench-*' -o -name 'tarn-verify-*') ]]
+[[ $(cd tarn-*/ && ./tarn chaos 2>&1) == *tarn-lab-*.tar.gz* ]]
+mkdir lab
+tar -xzf dist/tarn-lab-*.tar.gz -C lab --strip-components 1
+(cd lab && TARN_CROWDED=${TARN_CROWDED:-1} TARN_JAVA_OPTS='-Xms64m -Xmx1g' ./tarn bench lab/bench/workloads/100x256B.toml \
+  --servers 1 --set keys=1000 --set reads_per_second=50 --set warmup_seconds=1 --set seconds=2)
 
 echo "== The examples, from the archive, as their page prints them"
 # shellcheck disable=SC2016 # The backticks are Markdown's.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes a release in dist/: the archive, and a Maven repository with the client, the embedded reader and the Spark source.
+# Makes a release in dist/: the archive, the lab's archive, and a Maven repository with the Java clients.
 # Needs JAVA_HOME set to a JDK 25. No jar is installed in the local Maven repository.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -8,10 +8,14 @@ scripts/build.sh
 jars=(build/lib/tarn-cli-*.jar)
 version=${jars[0]##*/tarn-cli-}
 name=tarn-${version%.jar}
+lab=tarn-lab-${version%.jar}
 
 rm -rf dist
-mkdir -p "dist/$name"
+mkdir -p "dist/$name" "dist/$lab/lab/bench"
+cp -R build/{tarn,lib,LICENSE} "dist/$lab"
+cp -R lab/bench/workloads "dist/$lab/lab/bench"
 cp -R build/{tarn,lib,LICENSE} "dist/$name"
+rm -r "dist/$name/lib/lab"
 # Only tracked files, since keys may have been made under deploy/.
 git ls-files -z README.md CHANGELOG.md deploy docs examples | tar --null -T - -cf - | tar -xf - -C "dist/$name"
 (cd clients && git ls-files -z python ':!python/check' | tar --null -T - -cf -) | tar -xf - -C "dist/$name"
@@ -27,6 +31,8 @@ rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}
 
 mkdir "dist/$name/spark"
 cp "clients/spark/target/tarn-spark-$version" "dist/$name/spark"
-tar -czf "dist/$name.tar.gz" -C dist "$name"
-rm -r "dist/${name:?}"
-echo "Made dist/$name.tar.gz and dist/maven"
+for folder in "$name" "$lab"; do
+  tar -czf "dist/$folder.tar.gz" -C dist "$folder"
+  rm -r "dist/${folder:?}"
+done
+echo "Made dist/$name.tar.gz, dist/$lab.tar.gz and dist/maven"

@@ -12,7 +12,7 @@ trap 'rm -rf "$work"' EXIT
 "$root/tarn" --version >/dev/null
 mvn --quiet --batch-mode --non-recursive --file "$root/pom.xml" dependency:copy \
   -Dartifact=org.rocksdb:rocksdbjni:11.8.1:jar:linux64 -DoutputDirectory="$work/lib"
-path="$work/lib/*:$root/build/lib/*"
+path="$work/lib/*:$root/build/lib/*:$root/build/lib/lab/*"
 bin=${JAVA_HOME:+$JAVA_HOME/bin/}
 "${bin}javac" -cp "$path" -d "$work/classes" "$here"/*.java
 "${bin}java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UseZGC -Xms3g -Xmx3g \

@@ -22,7 +22,7 @@ final class AcceptLossCommand extends AdminCommand {
     boolean confirmed;
 
     @Override
-    void run(Admin admin) {
+    protected void run(Admin admin) {
         Dataset dataset = await(admin.describe(name));
         if (!confirmed) {
             throw new TarnException(

@@ -5,19 +5,19 @@ import dev.tarn.client.TarnClient;
 
 /** A command that inspects or changes the cluster through a client. */
 abstract class AdminCommand extends Subcommand {
-    abstract void run(Admin admin) throws Exception;
+    protected abstract void run(Admin admin) throws Exception;
 
     /** Runs before anything is connected. */
-    void checkOptions() {}
+    protected void checkOptions() {}
 
-    final void printDrained(String kind, String name, boolean drained) {
+    protected final void printDrained(String kind, String name, boolean drained) {
         print(
                 Output.object().put(kind, name).put("drained", drained),
                 (drained ? "Drained " : "Restored ") + name + ".");
     }
 
     @Override
-    final void run() throws Exception {
+    protected final void run() throws Exception {
         checkOptions();
         try (TarnClient client = connect()) {
             run(client.admin());

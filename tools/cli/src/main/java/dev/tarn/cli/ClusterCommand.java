@@ -25,7 +25,7 @@ final class ClusterCommand {
     @Command(name = "show", description = "Show the log's identity and members, and how the cluster file differs.")
     static final class Show extends AdminCommand {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             ClusterState state = admin.state();
             States.requireUpgraded(state, "A record of the members");
             Members members = state.getMembers();
@@ -59,7 +59,7 @@ final class ClusterCommand {
         boolean confirmed;
 
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             States.requireUpgraded(admin.state(), "Changing the members");
             Members members = Memberships.of(cluster());
             Optional<String> difference = Memberships.difference(admin.state().getMembers(), members);

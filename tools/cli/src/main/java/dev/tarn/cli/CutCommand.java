@@ -15,7 +15,7 @@ final class CutCommand extends Subcommand {
     String name;
 
     @Override
-    void run() {
+    protected void run() {
         try (TarnClient client = connect()) {
             String text = await(Cut.take(client, name)).text();
             print(Output.object().put("cut", text), text);

@@ -139,7 +139,7 @@ final class DatasetCommand {
         Duration retireAfter = Duration.ZERO;
 
         @Override
-        void run() throws IOException {
+        protected void run() throws IOException {
             DatasetSpec spec = spec();
             String schemaText = schema == null ? null : readSchema(schema);
             try (TarnClient client = connect()) {
@@ -197,7 +197,7 @@ final class DatasetCommand {
     @Command(name = "list", description = "List the datasets.")
     static final class ListAll extends AdminCommand {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             Listing datasets = DatasetReport.listing(admin);
             print(datasets.document(), datasets);
         }
@@ -213,7 +213,7 @@ final class DatasetCommand {
         String schema;
 
         @Override
-        void run(Admin admin) throws IOException {
+        protected void run(Admin admin) throws IOException {
             Dataset dataset = await(admin.describe(name));
             if (schema != null) {
                 String text = DatasetCodec.of(dataset).schemas().asNewest(readSchema(schema));
@@ -244,7 +244,7 @@ final class DatasetCommand {
         Long bytes;
 
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             Quota before = await(admin.describe(name)).getQuota();
             Quota quota = Quota.newBuilder()
                     .setKeysPerSecond(keys == null ? before.getKeysPerSecond() : keys)
@@ -277,7 +277,7 @@ final class DatasetCommand {
         Integer wanted;
 
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             Dataset dataset = await(wanted == null ? admin.describe(name) : admin.setReplicas(name, wanted));
             int replicas = States.replicas(dataset.getSpec());
             print(
@@ -296,7 +296,7 @@ final class DatasetCommand {
         boolean confirmed;
 
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             Dataset dataset = await(admin.describe(name));
             List<String> uses = uses(dataset);
             if (!confirmed && !uses.isEmpty()) {

@@ -58,7 +58,7 @@ abstract class DefinitionsCommand extends AdminCommand {
     @Command(name = "save", description = "Save datasets' settings, schemas and quotas to a new file. It needs no log.")
     static final class Save extends DefinitionsCommand {
         @Override
-        void run(Admin admin) throws IOException {
+        protected void run(Admin admin) throws IOException {
             List<Definition> saved = chosen(new TreeMap<>(admin.state().getDatasetsMap())
                     .values().stream().map(Save::definition).toList());
             Definitions all = Definitions.newBuilder()
@@ -85,7 +85,7 @@ abstract class DefinitionsCommand extends AdminCommand {
     @Command(name = "restore", description = "Create the datasets that a saved file defines, without rows.")
     static final class Restore extends DefinitionsCommand {
         @Override
-        void run(Admin admin) throws IOException {
+        protected void run(Admin admin) throws IOException {
             List<Definition> wanted = chosen(read().getDatasetsList());
             for (Definition definition : wanted) {
                 String name = definition.getSpec().getName();

@@ -34,7 +34,7 @@ final class DemoCommand extends Subcommand {
     private volatile boolean ended;
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         Path dir = Files.createTempDirectory("tarn-demo");
         LocalCluster cluster =
                 LocalCluster.create(dir, Layout.onFreePorts(SERVERS_PER_REGION), DemoCommand::essentials);

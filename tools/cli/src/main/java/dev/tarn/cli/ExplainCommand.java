@@ -31,7 +31,7 @@ final class ExplainCommand extends Subcommand {
     int last = 20;
 
     @Override
-    void run() {
+    protected void run() {
         if (last < 0 || last > MOST_LISTED) {
             throw wrongUsage("--last takes a number from 0 to " + MOST_LISTED);
         }

@@ -47,7 +47,7 @@ final class ExportCommand extends Subcommand {
     String batch;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         checkUsage(() -> ExportFile.checkName(file));
         try (TarnClient client = connect()) {
             Dataset dataset = await(client.admin().describe(name));

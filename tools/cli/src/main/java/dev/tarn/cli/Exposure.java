@@ -9,14 +9,14 @@ import java.net.UnknownHostException;
 import picocli.CommandLine.Option;
 
 /** Keeps a command that listens from letting strangers in unasked. */
-final class Exposure {
+public final class Exposure {
     @Option(
             names = "--insecure",
             description = "Listen beyond loopback without certificates. Whoever can reach the node can read and change"
                     + " all data.")
     boolean insecure;
 
-    void check(ClusterConfig cluster, NodeConfig node) throws UnknownHostException {
+    public void check(ClusterConfig cluster, NodeConfig node) throws UnknownHostException {
         if (cluster.security() == null
                 && !insecure
                 && !InetAddress.getByName(node.listen()).isLoopbackAddress()) {

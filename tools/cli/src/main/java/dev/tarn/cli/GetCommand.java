@@ -38,7 +38,7 @@ final class GetCommand extends Subcommand {
     String push;
 
     @Override
-    void run() {
+    protected void run() {
         if (push != null && token != null) {
             throw wrongUsage("Give --push or --session, not both");
         }

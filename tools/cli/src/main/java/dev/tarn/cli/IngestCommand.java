@@ -74,7 +74,7 @@ final class IngestCommand extends Subcommand {
     WriteFlags writes;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         Schema schema = avro == null ? null : Schemas.parse(Files.readString(avro));
         Ingest.Options options = new Ingest.Options(
                 topic,

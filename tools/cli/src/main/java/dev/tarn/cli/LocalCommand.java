@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
             LocalCommand.Start.class,
             LocalCommand.Down.class
         })
-final class LocalCommand {
+public final class LocalCommand {
 
     abstract static class InFolder extends Subcommand {
         @Option(
@@ -61,7 +61,7 @@ final class LocalCommand {
         boolean secure;
 
         @Override
-        void run() throws IOException {
+        protected void run() throws IOException {
             Layout layout = checkUsage(() -> new Layout(
                     Objects.requireNonNullElse(servers, Layout.DEFAULT_SERVERS),
                     Objects.requireNonNullElse(port, Layout.DEFAULT_PORT)));
@@ -100,7 +100,7 @@ final class LocalCommand {
     @Command(name = "status", description = "List the nodes and their processes.")
     static final class Status extends InFolder {
         @Override
-        void run() {
+        protected void run() {
             Listing nodes = list(LocalCluster.open(dir()));
             print(nodes.document(), nodes);
         }
@@ -115,7 +115,7 @@ final class LocalCommand {
         List<String> names;
 
         @Override
-        void run() {
+        protected void run() {
             LocalCluster cluster = LocalCluster.open(dir());
             for (LocalNode node :
                     cluster.start(names.stream().map(cluster::node).toList(), READY_WAIT)) {
@@ -128,14 +128,14 @@ final class LocalCommand {
     @Command(name = "down", description = "Stop all nodes. Their data stays.")
     static final class Down extends InFolder {
         @Override
-        void run() {
+        protected void run() {
             LocalCluster cluster = LocalCluster.open(dir());
             cluster.down();
             print(list(cluster).document(), "The cluster is down. Its data stays in " + dir() + ".");
         }
     }
 
-    static LocalCluster create(Path dir, Layout layout, boolean secure) throws IOException {
+    public static LocalCluster create(Path dir, Layout layout, boolean secure) throws IOException {
         LocalCluster plain = LocalCluster.create(dir, layout);
         if (!secure) {
             return plain;

@@ -36,7 +36,7 @@ final class LogOverride extends Subcommand {
     boolean confirm;
 
     @Override
-    void run() {
+    protected void run() {
         List<NodeConfig> nodes = names.isEmpty()
                 ? cluster().nodes(Role.LOG)
                 : names.stream().map(cluster()::node).toList();

@@ -49,7 +49,7 @@ abstract class NodeCommand extends Subcommand {
     }
 
     @Override
-    final void run() throws IOException, InterruptedException {
+    protected final void run() throws IOException, InterruptedException {
         NodeConfig node = findNode();
         exposure.check(cluster(), node);
         hideData(node);

@@ -11,27 +11,27 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 
 /** What commands print with. */
-final class Output {
+public final class Output {
     private Output() {}
 
-    static ObjectNode object() {
+    public static ObjectNode object() {
         return JsonNodeFactory.instance.objectNode();
     }
 
     /** A record or map as a document, with names in snake case. */
-    static JsonNode of(Object value) {
+    public static JsonNode of(Object value) {
         return new ObjectMapper()
                 .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .valueToTree(value);
     }
 
     /** Such as "1 row" or "1,200 rows". */
-    static String count(long number, String noun) {
+    public static String count(long number, String noun) {
         return "%,d %s%s".formatted(number, noun, number == 1 ? "" : "s");
     }
 
     /** JSON is UTF-8 whatever the locale. */
-    static PrintWriter utf8(OutputStream stream) {
+    public static PrintWriter utf8(OutputStream stream) {
         return new PrintWriter(stream, true, UTF_8);
     }
 }

@@ -75,7 +75,7 @@ final class PushCommand extends Subcommand {
     CsvFlags csv;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         AsOf time = checkUsage(this::asOf);
         if (canary != null && hold) {
             throw wrongUsage("Give --hold or --canary, not both");

@@ -25,7 +25,7 @@ final class RegionCommand {
     @Command(name = "drain", description = "Send a region's reads to the other regions. It keeps its data up to date.")
     static final class Drain extends SetDrained {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             setDrained(admin, true);
         }
     }
@@ -33,7 +33,7 @@ final class RegionCommand {
     @Command(name = "restore", description = "Let a drained region take reads again.")
     static final class Restore extends SetDrained {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             setDrained(admin, false);
         }
     }

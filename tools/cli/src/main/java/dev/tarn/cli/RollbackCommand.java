@@ -20,7 +20,7 @@ final class RollbackCommand extends AdminCommand {
     Long to;
 
     @Override
-    void checkOptions() {
+    protected void checkOptions() {
         if (regionGiven()) {
             throw wrongUsage(
                     "--region only says where a command runs, and a rollback acts in all regions. Leave it out");
@@ -28,7 +28,7 @@ final class RollbackCommand extends AdminCommand {
     }
 
     @Override
-    void run(Admin admin) {
+    protected void run(Admin admin) {
         long version = await(to == null ? admin.rollBack(name) : admin.rollBack(name, to));
         print(
                 Output.object().put("version", version),

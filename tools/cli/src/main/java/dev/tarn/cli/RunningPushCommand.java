@@ -63,7 +63,7 @@ abstract class RunningPushCommand extends AdminCommand {
         String canary;
 
         @Override
-        void checkOptions() {
+        protected void checkOptions() {
             if (canary == null && regionGiven()) {
                 throw wrongUsage(
                         "--region only says where a command runs, and activate serves the push in all regions. Leave it out, or give --canary "
@@ -72,7 +72,7 @@ abstract class RunningPushCommand extends AdminCommand {
         }
 
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             long pushId = choosePush(admin, "held", Push::getHeld);
             if (canary != null) {
                 long version = await(admin.tryPush(name, pushId, knownRegion(canary), TIMEOUT));
@@ -101,7 +101,7 @@ abstract class RunningPushCommand extends AdminCommand {
     @Command(name = "abort", description = "Discard a push that is held, a canary, or still running.")
     static final class Abort extends RunningPushCommand {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             long pushId = choosePush(admin, "held or running", push -> true);
             Dataset dataset = await(admin.abortPush(name, pushId, "Stopped with tarn abort"));
             if (States.push(dataset, pushId)

@@ -95,7 +95,7 @@ final class SecurityCommand {
     @Command(name = "init", description = "Make the authority, the user admin, and each certificate that a node lacks.")
     static final class Init extends Subcommand {
         @Override
-        void run() throws IOException {
+        protected void run() throws IOException {
             Path dir = secure(clusterFile()).dir();
             print(
                     Output.object().put("dir", dir.toString()),
@@ -109,7 +109,7 @@ final class SecurityCommand {
         abstract String apply(Authority authority) throws IOException, GeneralSecurityException;
 
         @Override
-        final void run() throws IOException, GeneralSecurityException {
+        protected final void run() throws IOException, GeneralSecurityException {
             Authority authority = authorityOf(clusterFile());
             String next = apply(authority);
             print(
@@ -146,7 +146,7 @@ final class SecurityCommand {
     @Command(name = "users", description = "List the users and their rights.")
     static final class Users extends Subcommand {
         @Override
-        void run() throws IOException, GeneralSecurityException {
+        protected void run() throws IOException, GeneralSecurityException {
             Listing users = new Listing("users", "name", "read", "write", "admin", "credentials");
             new Authority(cluster()).access().users().forEach((name, user) -> {
                 ObjectNode entry = Output.object()

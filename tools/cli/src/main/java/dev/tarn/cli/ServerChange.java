@@ -21,7 +21,7 @@ abstract class ServerChange extends AdminCommand {
     @Command(name = "drain", description = "Move clients away from a server.")
     static final class Drain extends ServerChange {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             setDrained(admin, true);
         }
     }
@@ -29,7 +29,7 @@ abstract class ServerChange extends AdminCommand {
     @Command(name = "restore", description = "Let a drained server take reads again.")
     static final class Restore extends ServerChange {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             setDrained(admin, false);
         }
     }
@@ -37,7 +37,7 @@ abstract class ServerChange extends AdminCommand {
     @Command(name = "remove", description = "Take a server out for good. Its replicas are rebuilt elsewhere.")
     static final class Remove extends ServerChange {
         @Override
-        void run(Admin admin) {
+        protected void run(Admin admin) {
             // The fold accepts an unknown name, so that a resent command is harmless.
             if (!admin.state().containsServers(server)) {
                 throw new TarnException(ErrorCode.NOT_FOUND, "The cluster has no server named " + server);

@@ -29,7 +29,7 @@ final class StatusCommand extends Subcommand {
     String name;
 
     @Override
-    void run() {
+    protected void run() {
         try (TarnClient client = connect()) {
             if (name == null) {
                 showOverview(await(Overview.gather(client)).toJson());

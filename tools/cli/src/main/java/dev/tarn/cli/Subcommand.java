@@ -19,14 +19,14 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** What every command needs: the cluster, the caller's region, and a way to print. To fail, throw a TarnException. */
-abstract class Subcommand implements Callable<Integer> {
+public abstract class Subcommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
     private @Nullable ClusterConfig cluster;
     private int exitCode = ExitCode.OK;
 
-    abstract void run() throws Exception;
+    protected abstract void run() throws Exception;
 
     @Override
     public final Integer call() throws Exception {
@@ -34,7 +34,7 @@ abstract class Subcommand implements Callable<Integer> {
         return exitCode;
     }
 
-    final ClusterConfig cluster() {
+    protected final ClusterConfig cluster() {
         if (cluster == null) {
             ClusterConfig read = ClusterFile.read(clusterFile());
             String user = options().user;
@@ -43,27 +43,27 @@ abstract class Subcommand implements Callable<Integer> {
         return cluster;
     }
 
-    final Path clusterFile() {
+    protected final Path clusterFile() {
         return namedClusterFile().orElseGet(Subcommand::localClusterFile);
     }
 
     /** The file that --cluster or TARN_CLUSTER names. */
-    final Optional<Path> namedClusterFile() {
+    protected final Optional<Path> namedClusterFile() {
         return Optional.ofNullable(options().clusterFile)
                 .or(() -> Optional.ofNullable(Strings.emptyToNull(System.getenv("TARN_CLUSTER")))
                         .map(Path::of));
     }
 
-    final String region() {
+    protected final String region() {
         String region = options().region;
         return region == null ? cluster().regions().getFirst() : knownRegion(region);
     }
 
-    final boolean regionGiven() {
+    protected final boolean regionGiven() {
         return options().region != null;
     }
 
-    final String knownRegion(String region) {
+    protected final String knownRegion(String region) {
         if (!cluster().regions().contains(region)) {
             throw wrongUsage("The cluster has no region named " + region + "; its regions are "
                     + String.join(", ", cluster().regions()));
@@ -71,41 +71,41 @@ abstract class Subcommand implements Callable<Integer> {
         return region;
     }
 
-    final TarnClient connect() {
+    protected final TarnClient connect() {
         return TarnClient.connect(cluster(), region());
     }
 
-    final boolean json() {
+    protected final boolean json() {
         return options().json;
     }
 
     /** The command's result: the document with --json, else the text. Call it once. */
-    final void print(JsonNode document, Object text) {
+    protected final void print(JsonNode document, Object text) {
         print(String.valueOf(json() ? document : text));
     }
 
     /** A result that is JSON with or without --json. */
-    final void print(String document) {
+    protected final void print(String document) {
         spec.commandLine().getOut().println(document);
     }
 
     /** Progress and remarks, on standard error. */
-    final void note(String message) {
+    protected final void note(String message) {
         spec.commandLine().getErr().println(message);
     }
 
     /** Exits with 1 once the command returns: for a failure that the printed result already describes. */
-    final void markFailed() {
+    protected final void markFailed() {
         exitCode = ExitCode.SOFTWARE;
     }
 
     /** Throw it to exit with 2. */
-    final ParameterException wrongUsage(String message) {
+    protected final ParameterException wrongUsage(String message) {
         return new ParameterException(spec.commandLine(), message);
     }
 
     /** Builds a value from the command's arguments, and treats a refusal as wrong usage. */
-    final <T> T checkUsage(Supplier<T> build) {
+    protected final <T> T checkUsage(Supplier<T> build) {
         try {
             return build.get();
         } catch (TarnException e) {

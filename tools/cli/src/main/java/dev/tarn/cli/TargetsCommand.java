@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 @Command(name = "targets", description = "Print every node's monitoring address, for Prometheus's file discovery.")
 final class TargetsCommand extends Subcommand {
     @Override
-    void run() {
+    protected void run() {
         ArrayNode groups = Output.object().arrayNode();
         for (NodeConfig node : cluster().nodes()) {
             ObjectNode group = groups.addObject();

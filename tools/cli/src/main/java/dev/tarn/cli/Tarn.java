@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import java.util.ServiceLoader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -41,9 +42,6 @@ import picocli.CommandLine.ScopeType;
             RegionCommand.class,
             ClusterCommand.class,
             SecurityCommand.class,
-            BenchCommand.class,
-            ChaosCommand.class,
-            HistoryCommand.class,
             NodeCommand.Log.class,
             NodeCommand.Controller.class,
             NodeCommand.Server.class,
@@ -91,8 +89,11 @@ public final class Tarn {
     static final class Release implements IVersionProvider {
         @Override
         public String[] getVersion() throws IOException {
-            String number = Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8);
-            return new String[] {"tarn " + number.strip()};
+            return new String[] {"tarn " + number()};
+        }
+
+        static String number() throws IOException {
+            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8).strip();
         }
     }
 
@@ -100,10 +101,13 @@ public final class Tarn {
         System.exit(commandLine().execute(args));
     }
 
-    static CommandLine commandLine() {
+    public static CommandLine commandLine() {
         Tarn tarn = new Tarn();
         Failures failures = new Failures(tarn);
-        CommandLine commandLine = new CommandLine(tarn)
+        CommandLine commandLine = new CommandLine(tarn);
+        ServiceLoader.load(Lab.class).findFirst().orElseGet(MissingLab::new).commands().forEach(commandLine::addSubcommand);
+        // These settings reach only the commands that have been added.
+        commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // A key may start with '@'.
                 .setExpandAtFiles(false)

@@ -17,7 +17,7 @@ final class TestCommand extends Subcommand {
     List<String> classes = new ArrayList<>();
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         Path script = Installation.home().resolveSibling("scripts/test.sh");
         if (!Files.exists(script)) {
             throw new TarnException(ErrorCode.NOT_FOUND, "The tests need a checkout of Tarn's sources");

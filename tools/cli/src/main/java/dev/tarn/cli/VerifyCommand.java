@@ -17,7 +17,7 @@ final class VerifyCommand extends AdminCommand {
     String name;
 
     @Override
-    void run(Admin admin) {
+    protected void run(Admin admin) {
         VerifyReport report = await(admin.verify(name));
         ObjectNode document = new ObjectMapper().valueToTree(report);
         print(document.put("ok", report.clean()), describe(report));

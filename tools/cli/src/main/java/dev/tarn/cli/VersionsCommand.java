@@ -13,7 +13,7 @@ final class VersionsCommand extends AdminCommand {
     String name;
 
     @Override
-    void run(Admin admin) {
+    protected void run(Admin admin) {
         Dataset dataset = await(admin.describe(name));
         Listing versions = DatasetReport.versions(dataset);
         Listing pushes = DatasetReport.pushes(dataset);

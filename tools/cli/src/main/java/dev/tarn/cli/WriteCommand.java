@@ -26,7 +26,7 @@ final class WriteCommand extends Subcommand {
     CsvFlags csv;
 
     @Override
-    void run() {
+    protected void run() {
         WriteRules rules = checkUsage(writes::rules);
         try (TarnClient client = connect()) {
             long rows = FileWrite.run(client, name, path, csv.options(this::note), rules);

@@ -2,7 +2,6 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import dev.tarn.testing.CommandResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,8 +62,15 @@ class UsageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"server", "bench echo"})
-    void nothingListensBeyondLoopbackUnasked(String command) throws IOException {
+    @ValueSource(strings = {"bench", "bench peers --seconds 5 -x", "chaos --quick", "history check a b"})
+    void withoutTheLabItsCommandsNameItsArchive(String line) {
+        CommandResult result = run((line + " --json").split(" "));
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.json().at("/error/message").asText()).containsPattern("tarn-lab-\\d\\S+\\.tar\\.gz");
+    }
+
+    @Test
+    void nothingListensBeyondLoopbackUnasked() throws IOException {
         // An address that is reserved for documentation, so no machine has it.
         Path file = Files.writeString(dir.resolve("cluster.toml"), """
                 format = 1
@@ -77,7 +83,7 @@ class UsageTest {
                 host = "192.0.2.1"
                 port = 7400
                 """);
-        CommandResult result = run(ObjectArrays.concat((command + " s --cluster").split(" "), file.toString()));
+        CommandResult result = run("server", "s", "--cluster", file.toString());
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.stderr()).contains("would listen on 192.0.2.1", "--insecure");
     }

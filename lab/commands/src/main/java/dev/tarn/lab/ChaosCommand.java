@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.local.Layout;
@@ -56,7 +58,7 @@ final class ChaosCommand extends Subcommand {
     private @Nullable Integer port;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         if (list) {
             list();
             return;

@@ -1,5 +1,8 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.LocalCommand;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Benchmark;
@@ -73,7 +76,7 @@ final class BenchCommand extends Subcommand {
     private @Nullable Integer embedded;
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         if (file == null || clients < 1) {
             throw wrongUsage(file == null ? "Name a workload file, or peers" : "--clients must be at least 1");
         }

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import dev.tarn.bench.peers.Peers;
 import dev.tarn.bench.peers.Shape;
 import dev.tarn.bench.peers.ValkeyProgram;
@@ -36,7 +38,7 @@ final class PeersCommand extends Subcommand {
     private List<Long> rates = new ArrayList<>();
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         List<Shape> shapes = names.isEmpty()
                 ? Shape.ALL
                 : checkUsage(() -> names.stream().map(Shape::named).toList());

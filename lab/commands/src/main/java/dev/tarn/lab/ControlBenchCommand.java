@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.control.ControlBench;
@@ -33,7 +35,7 @@ final class ControlBenchCommand extends Subcommand {
     private @Nullable Integer port;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         if (servers < FEWEST_SERVERS || servers > MOST_SERVERS || partitions < 1 || partitions > Limits.PARTITIONS) {
             throw wrongUsage("--servers must be from %d to %d, and --partitions from 1 to %d"
                     .formatted(FEWEST_SERVERS, MOST_SERVERS, Limits.PARTITIONS));

@@ -1,4 +1,4 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import dev.tarn.bench.peers.DenseServer;
 import dev.tarn.bench.peers.DenseServer.Part;
 import dev.tarn.protocol.ErrorCode;
@@ -35,7 +37,7 @@ final class DenseBenchCommand extends Subcommand {
     private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         if (!(gigabytes >= 0.1 && gigabytes <= 10_000) || keys < 1) {
             throw new TarnException(ErrorCode.INVALID, "--gigabytes must be from 0.1 to 10000, and --keys positive");
         }

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.client.TarnClient;
@@ -37,7 +39,7 @@ final class HistoryCommand {
         Duration ttl = Duration.ZERO;
 
         @Override
-        void run() {
+        protected void run() {
             try (TarnClient client = connect()) {
                 TarnClient.await(Traffic.createDataset(client, dataset, partitions, ttl));
             }
@@ -88,7 +90,7 @@ final class HistoryCommand {
         private Path out;
 
         @Override
-        void run() {
+        protected void run() {
             if (recorder < 0 || recorder >= recorders || recorders > KEYS || seconds < 1 || rate < 1) {
                 throw wrongUsage("--recorder must be from 0 to below --of, and --seconds and --rate positive");
             }
@@ -129,7 +131,7 @@ final class HistoryCommand {
         private List<Path> files;
 
         @Override
-        void run() {
+        protected void run() {
             List<History> histories = files.stream().map(History::read).toList();
             Checker.Result result = Checker.check(histories, MINIMUM);
             List<Timeline.Row> rows = Timeline.of(histories);

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.peers.Savings;
@@ -23,7 +25,7 @@ final class SavingsBenchCommand extends Subcommand {
     private long seed = 1;
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         List<Row> rows = Savings.run(kind, seed, this::note);
         print(
                 Output.of(Map.of("rows", rows)),

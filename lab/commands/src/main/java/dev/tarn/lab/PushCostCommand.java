@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.peers.PushCost;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Command;
 @Command(name = "push-cost", description = "Measure the CPU time that a pushed row of 1 KB costs a server. Linux only.")
 final class PushCostCommand extends Subcommand {
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         List<Result> results = PushCost.run(this::note);
         print(
                 Output.of(Map.of("pushes", results)),

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Crowd;
@@ -24,7 +26,7 @@ final class CrowdBenchCommand extends Subcommand {
     private int seconds = 60;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         if (readers < 1 || seconds < 1) {
             throw wrongUsage("--readers and --seconds must be at least 1");
         }

@@ -1,4 +1,4 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -16,14 +16,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** The short form of every scenario, on as many clusters side by side as the machine can carry. */
+/**
+ * The short form of every scenario, on as many clusters side by side as the machine can carry. Its bounds in time hold
+ * only for nodes that get a core, so it is in a module that is built after the other end-to-end tests.
+ */
 @EnabledOnOs(OS.LINUX)
-@Tag("alone") // After the other classes: its bounds in time, and Served, hold only for nodes that get a core.
 class ChaosIT {
     private static final int CORES_PER_CLUSTER = 8;
     private static final int MOST_CLUSTERS = 4;

@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.peers.ValkeyProgram;
@@ -31,7 +33,7 @@ final class PushSpeedCommand extends Subcommand {
     private @Nullable Path valkey;
 
     @Override
-    void run() throws IOException, InterruptedException {
+    protected void run() throws IOException, InterruptedException {
         if (mebibytes < 1 || mebibytes >= 1 << 15 || sizes.stream().anyMatch(n -> n < 16 || n > Limits.VALUE_BYTES)) {
             throw wrongUsage("--mib must be from 1 to 32767, and --value-bytes from 16 to " + Limits.VALUE_BYTES);
         }

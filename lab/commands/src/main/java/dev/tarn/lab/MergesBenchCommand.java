@@ -1,5 +1,7 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.MergesBench;
@@ -23,7 +25,7 @@ final class MergesBenchCommand extends Subcommand {
     private int seconds = 2;
 
     @Override
-    void run() throws IOException {
+    protected void run() throws IOException {
         if (seconds < 1) {
             throw wrongUsage("--seconds must be at least 1");
         }

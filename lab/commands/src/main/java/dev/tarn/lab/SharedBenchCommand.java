@@ -1,5 +1,8 @@
-package dev.tarn.cli;
+package dev.tarn.lab;
 
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Exposure;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
@@ -56,7 +59,7 @@ abstract class SharedBenchCommand extends Subcommand {
         private String dataset;
 
         @Override
-        void run() {
+        protected void run() {
             Stopwatch watch = Stopwatch.createStarted();
             long version =
                     SharedRun.push(workload(), cluster(), region(), dataset).version();
@@ -110,7 +113,7 @@ abstract class SharedBenchCommand extends Subcommand {
         private int clients = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
 
         @Override
-        void run() throws IOException {
+        protected void run() throws IOException {
             SharedRun run = new SharedRun(workload(), cluster(), region(), clients, start, this::note);
             // A path that can't be written fails before the run.
             Files.writeString(out, "");
@@ -126,7 +129,7 @@ abstract class SharedBenchCommand extends Subcommand {
         private List<Path> files;
 
         @Override
-        void run() {
+        protected void run() {
             report(files.stream().map(RunResult::read).toList());
         }
     }
@@ -140,7 +143,7 @@ abstract class SharedBenchCommand extends Subcommand {
         private Exposure exposure = new Exposure();
 
         @Override
-        void run() throws InterruptedException, UnknownHostException {
+        protected void run() throws InterruptedException, UnknownHostException {
             NodeConfig node = cluster().node(name);
             exposure.check(cluster(), node);
             try (var echo = EchoServer.start(cluster(), node)) {
