@@ -7,7 +7,7 @@ import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Activity;
 import dev.tarn.store.FeedChunk;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
@@ -124,7 +124,7 @@ final class ChangeFeed implements Runnable {
             return false;
         }
         Dataset dataset = serving.view().dataset();
-        RowReader reader = new RowReader(layers, serving.view().codec(), Care.TRUSTING);
+        RowReader reader = new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP);
         Set<ByteBuffer> seen = new HashSet<>();
         List<Row> rows = new ArrayList<>();
         long bytes = 0;

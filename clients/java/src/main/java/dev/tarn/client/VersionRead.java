@@ -103,19 +103,19 @@ final class VersionRead {
 
     /** Gives the unsent groups to replicas that they haven't tried. The grace is added to the time that each may take. */
     List<Part> plan(Route route, long nowMs, long deadlineMs, long graceMs, List<Latency> unreached, int salt) {
-        Cover cover = new Cover(unsent, route.servers, nowMs, deadlineMs, unreached, salt);
+        ReplicaSelector selector = new ReplicaSelector(unsent, route.servers, nowMs, deadlineMs, unreached, salt);
         int waitMs = 0;
         for (int group = 0; group < flags.length; group++) {
             if (state(group) == UNSENT) {
                 waitMs = isWorthWaiting(group) ? CATCH_UP_WAIT_MS : waitMs;
                 int keys = groups.end(group) - groups.start(group);
-                int replica = cover.assign(group, keys, replicasOf(group, route), tried[group]);
+                int replica = selector.assign(group, keys, replicasOf(group, route), tried[group]);
                 setState(group, replica < 0 ? STUCK : SENT);
                 tried[group] |= replica < 0 ? 0 : 1L << replica;
             }
         }
-        List<Part> parts = new ArrayList<>(cover.parts().size());
-        for (Part part : cover.parts()) {
+        List<Part> parts = new ArrayList<>(selector.parts().size());
+        for (Part part : selector.parts()) {
             part.sentMs = nowMs;
             part.waitMs = waitMs;
             part.dueMs = nowMs + graceMs + waitMs + part.peer().latency.patienceMs() + part.keys / KEYS_PER_MS;

@@ -15,19 +15,19 @@ public final class Lookup {
     private static final long NO_STREAM = Long.MAX_VALUE;
 
     private final LookupBatch batch = new LookupBatch();
-    private final Care care;
+    private final ColdPagePolicy coldPages;
 
     /** What to do about an entry whose file is not in memory. */
-    public enum Care {
+    public enum ColdPagePolicy {
         /** Read it through the mapping, and keep it out of the cache. */
-        TRUSTING,
+        MAP,
         /** Take it from the cache, and never wait. */
-        WARY,
+        SKIP,
         /** Take it from the cache, or else wait for the disk. */
-        LOADING
+        LOAD
     }
 
-    /** Thrown by a {@linkplain Care#WARY wary} look-up that would have to wait for the disk. */
+    /** Thrown by a look-up under {@link ColdPagePolicy#SKIP} that would have to wait for the disk. */
     public static final class Cold extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -53,8 +53,8 @@ public final class Lookup {
         }
     }
 
-    public Lookup(Care care) {
-        this.care = care;
+    public Lookup(ColdPagePolicy coldPages) {
+        this.coldPages = coldPages;
     }
 
     /** The key's last put, delete or delta, if that is at or above the cut. */
@@ -87,7 +87,7 @@ public final class Lookup {
 
     private Result read(byte[] key, Source source) {
         locate(key, source);
-        ColdEntry cold = care == Care.TRUSTING ? null : ColdEntry.of(batch.probe(0));
+        ColdEntry cold = coldPages == ColdPagePolicy.MAP ? null : ColdEntry.of(batch.probe(0));
         Result result = cold == null ? batch.read(0) : read(cold);
         return switch (result) {
             case FOUND, ABSENT, DELTA -> result;
@@ -99,7 +99,7 @@ public final class Lookup {
     private Result read(ColdEntry entry) {
         try (Arena arena = Arena.ofConfined()) {
             if (!entry.fetchFromMemory(Libc.allocate(entry.bufferBytes(), arena), 0)) {
-                if (care == Care.WARY) {
+                if (coldPages == ColdPagePolicy.SKIP) {
                     throw new Cold();
                 }
                 entry.fetchFromDisk();

@@ -2,7 +2,7 @@ package dev.tarn.lab;
 
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.Output;
-import dev.tarn.cli.LocalCommand;
+import dev.tarn.cli.cluster.LocalCommand;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Benchmark;

@@ -2,7 +2,7 @@ package dev.tarn.lab;
 
 import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.Output;
-import dev.tarn.cli.Exposure;
+import dev.tarn.cli.node.Exposure;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;

@@ -4,7 +4,7 @@ import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 
 /** A command that inspects or changes the cluster through a client. */
-abstract class AdminCommand extends Subcommand {
+public abstract class AdminCommand extends Subcommand {
     protected abstract void run(Admin admin) throws Exception;
 
     /** Runs before anything is connected. */

@@ -11,7 +11,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads lengths of time such as 90s, 6h or 1d12h. Every option of type Duration uses it. */
-final class DurationConverter implements ITypeConverter<Duration> {
+public final class DurationConverter implements ITypeConverter<Duration> {
     private static final Pattern TERM = Pattern.compile("(\\d{1,9})(ms|s|m|h|d|w)");
     private static final Pattern WHOLE = Pattern.compile("0|(" + TERM + "){1,6}");
     private static final Map<String, ChronoUnit> UNITS = Map.of(
@@ -22,7 +22,7 @@ final class DurationConverter implements ITypeConverter<Duration> {
             "d", ChronoUnit.DAYS,
             "w", ChronoUnit.WEEKS);
 
-    static boolean accepts(String text) {
+    public static boolean accepts(String text) {
         return WHOLE.matcher(text).matches();
     }
 

@@ -11,33 +11,33 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** A named list of JSON objects, which also prints as a table of some of their fields. */
-final class Listing {
+public final class Listing {
     private static final int ITEMS_IN_A_CELL = 5;
 
     private final String name;
     private final List<String> columns;
     private final ArrayNode rows = Output.object().arrayNode();
 
-    Listing(String name, String... columns) {
+    public Listing(String name, String... columns) {
         this.name = name;
         this.columns = List.of(columns);
     }
 
-    void add(ObjectNode row) {
+    public void add(ObjectNode row) {
         rows.add(row);
     }
 
-    Listing addAll(Iterable<? extends JsonNode> more) {
+    public Listing addAll(Iterable<? extends JsonNode> more) {
         more.forEach(rows::add);
         return this;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return rows.isEmpty();
     }
 
     /** {@code {NAME: [rows]}} */
-    ObjectNode document() {
+    public ObjectNode document() {
         return Output.object().set(name, rows);
     }
 

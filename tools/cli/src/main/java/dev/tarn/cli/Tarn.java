@@ -1,5 +1,25 @@
 package dev.tarn.cli;
 
+import dev.tarn.cli.read.GetCommand;
+import dev.tarn.cli.read.ExplainCommand;
+import dev.tarn.cli.node.NodeCommand;
+import dev.tarn.cli.load.WriteCommand;
+import dev.tarn.cli.load.RunningPushCommand;
+import dev.tarn.cli.load.PushCommand;
+import dev.tarn.cli.load.IngestCommand;
+import dev.tarn.cli.load.CutCommand;
+import dev.tarn.cli.export.ExportCommand;
+import dev.tarn.cli.demo.DemoCommand;
+import dev.tarn.cli.dataset.VersionsCommand;
+import dev.tarn.cli.dataset.VerifyCommand;
+import dev.tarn.cli.dataset.RollbackCommand;
+import dev.tarn.cli.dataset.DatasetCommand;
+import dev.tarn.cli.cluster.TargetsCommand;
+import dev.tarn.cli.cluster.StatusCommand;
+import dev.tarn.cli.cluster.SecurityCommand;
+import dev.tarn.cli.cluster.RegionCommand;
+import dev.tarn.cli.cluster.LocalCommand;
+import dev.tarn.cli.cluster.ClusterCommand;
 import java.util.ServiceLoader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -6,7 +6,7 @@ import dev.tarn.proto.Part;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
@@ -48,7 +48,7 @@ public final class CheckpointRows implements AutoCloseable {
         mark = pushId;
         inlineBytes = DeltaStore.inlineBytes(sizes);
         scratch = DeltaStore.open(directory, live.stream(), live.beneath(), sizes);
-        reader = new RowReader(scratch.layers(), DatasetCodec.of(dataset), Care.TRUSTING);
+        reader = new RowReader(scratch.layers(), DatasetCodec.of(dataset), ColdPagePolicy.MAP);
         keys = new StreamedKeys(scratch.layers(), cut, sizes.bulkChunk());
     }
 

@@ -13,7 +13,7 @@ import dev.tarn.records.FieldPart;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.store.FeedChunkBuilder;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
@@ -50,7 +50,7 @@ final class DeltaDraft {
     DeltaDraft(Layers layers, Rules rules) {
         this.layers = layers;
         this.rules = rules;
-        reader = new RowReader(layers, rules.codec(), Care.TRUSTING);
+        reader = new RowReader(layers, rules.codec(), ColdPagePolicy.MAP);
     }
 
     boolean isEmpty() {

@@ -8,7 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
 
 /** Looks a key up in each layer of a version, for `tarn explain`. It may wait for the disk. */
@@ -22,7 +22,7 @@ public final class KeyOrigins {
     public static RowPage addTo(RowPage.Builder page, Layers layers, DatasetCodec codec, byte[] key) {
         KeyOrigin.Builder origin = page.getOriginBuilder();
         try {
-            RowReader.Resolved now = new RowReader(layers, codec, Care.LOADING).read(key);
+            RowReader.Resolved now = new RowReader(layers, codec, ColdPagePolicy.LOAD).read(key);
             page.setPosition(Math.max(page.getPosition(), now.position()));
             byte[] value = now.value();
             if (value != null && value.length > MAX_VALUE_BYTES) {
@@ -39,7 +39,7 @@ public final class KeyOrigins {
         Layers.Beneath beneath = layers.beneath();
         Layers.Beneath alone =
                 new Layers.Beneath(beneath.base(), beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
-        RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, Care.LOADING);
+        RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, ColdPagePolicy.LOAD);
         byte[] pushed = below.pushedRow(key);
         if (pushed != null) {
             origin.setPushedRow(unsafeWrap(pushed));

@@ -6,7 +6,7 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
@@ -67,7 +67,7 @@ public final class RowCursor implements AutoCloseable {
             stream.close();
             throw e;
         }
-        reader = new RowReader(snapshot, codec, Care.TRUSTING);
+        reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
         streamed = new StreamedKeys(snapshot, position(), STEP_BYTES);
         Base base = live.beneath().base();
         pushed = base == null ? null : new BaseScan(base);

@@ -14,7 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
@@ -58,10 +58,10 @@ public final class RowReader {
         }
     }
 
-    public RowReader(Layers layers, DatasetCodec codec, Care care) {
+    public RowReader(Layers layers, DatasetCodec codec, ColdPagePolicy coldPages) {
         this.layers = layers;
         this.codec = codec;
-        lookup = new Lookup(care);
+        lookup = new Lookup(coldPages);
     }
 
     public Resolved read(byte[] key) {

@@ -59,7 +59,7 @@ final class PeerReader {
     }
 
     private void next() {
-        if (replica.writer().standing()) {
+        if (replica.writer().isPausedAtHold()) {
             activity.after(RETRY_MS, this::next);
             return;
         }
@@ -129,7 +129,7 @@ final class PeerReader {
                 bulk ? Count.STREAM_FROM_COPY : Count.STREAM_FROM_LEADER,
                 latest.feed().getChunk().size());
         replica.freshOnceAt(latest.position(), latest.freshAsOfMs());
-        if (!step.taken() && !replica.writer().standing()) {
+        if (!step.taken() && !replica.writer().isPausedAtHold()) {
             onEnd.accept(Ending.NEEDS_LOG);
         } else if (!leader && (replica.position() >= latest.position() || canGoOnAlone())) {
             onEnd.accept(Ending.COPIED);

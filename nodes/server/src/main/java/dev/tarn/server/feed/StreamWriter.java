@@ -84,7 +84,7 @@ final class StreamWriter {
         return !holds.isEmpty();
     }
 
-    boolean standing() {
+    boolean isPausedAtHold() {
         return store.state().position() >= limit;
     }
 

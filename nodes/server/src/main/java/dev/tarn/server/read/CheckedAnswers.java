@@ -89,7 +89,7 @@ final class CheckedAnswers {
 
     private void writeResolved(int lookup, Held held) {
         examine(lookups.valueLength());
-        RowReader reader = new RowReader(held.version().layers(), codec, lane.care);
+        RowReader reader = new RowReader(held.version().layers(), codec, lane.coldPages);
         RowReader.Resolved resolved;
         try {
             resolved = reader.resolve(

@@ -1,18 +1,18 @@
 package dev.tarn.server.read;
 
 import dev.tarn.protocol.Limits;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 
 /** Where a read is answered. It starts on the network thread, and only ever moves to a slower lane. */
 enum Lane {
     /** Holds up every other read of its thread, so it gets about a millisecond of copying. */
-    NETWORK(8 << 20, 0, Care.WARY),
+    NETWORK(8 << 20, 0, ColdPagePolicy.SKIP),
     /** Reads files that are not in memory, and holds no thread while the disk works. */
-    DISK(2 << 20, 64, Care.WARY),
+    DISK(2 << 20, 64, ColdPagePolicy.SKIP),
     /** Has waited for its session, or waits for the disk on a thread, as one look-up leads to the next. */
-    WAITING(8 << 20, 12, Care.LOADING),
+    WAITING(8 << 20, 12, ColdPagePolicy.LOAD),
     /** Goes through many bytes, which takes a core for long. */
-    LARGE(Limits.EXAMINED_BYTES, 2, Care.LOADING);
+    LARGE(Limits.EXAMINED_BYTES, 2, ColdPagePolicy.LOAD);
 
     /** How many stored bytes a read may go through here. */
     final long maxBytes;
@@ -21,11 +21,11 @@ enum Lane {
     final int readsPerDataset;
 
     /** For the further look-ups that a partly updated row needs. */
-    final Care care;
+    final ColdPagePolicy coldPages;
 
-    Lane(long maxBytes, int readsPerDataset, Care care) {
+    Lane(long maxBytes, int readsPerDataset, ColdPagePolicy coldPages) {
         this.maxBytes = maxBytes;
         this.readsPerDataset = readsPerDataset;
-        this.care = care;
+        this.coldPages = coldPages;
     }
 }

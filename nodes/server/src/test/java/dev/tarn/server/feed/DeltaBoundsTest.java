@@ -18,7 +18,7 @@ import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Lookup;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,7 +80,7 @@ class DeltaBoundsTest {
             long first = round * 100L;
             write(100, i -> i % 2 == 0 ? add() : append(first + i, 5));
         }
-        assertThat(new Lookup(Care.TRUSTING).last(deltas.store(), KEY, 0).value())
+        assertThat(new Lookup(ColdPagePolicy.MAP).last(deltas.store(), KEY, 0).value())
                 .hasSizeLessThan(120);
         assertThat(deltas.store().keys()).isEqualTo(1);
         assertThat(read().get("n")).isEqualTo(50_000L);
@@ -177,7 +177,7 @@ class DeltaBoundsTest {
 
     private GenericRecord read() {
         return CODEC.values()
-                .toRecord(new RowReader(deltas.layers(), CODEC, Care.TRUSTING)
+                .toRecord(new RowReader(deltas.layers(), CODEC, ColdPagePolicy.MAP)
                         .read(KEY)
                         .value());
     }

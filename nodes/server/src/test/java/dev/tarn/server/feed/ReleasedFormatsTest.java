@@ -20,7 +20,7 @@ import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -171,7 +171,7 @@ class ReleasedFormatsTest {
         Beneath beneath = Beneath.of(base, States.currentVersion(members).getCut(0));
         try (DeltaStore deltas = DeltaStore.open(dir.resolve("deltas"), stream, beneath, Sizes.DEFAULT)) {
             new StreamWriter(stream, () -> members, SEGMENT_BYTES).attach(deltas);
-            RowReader reader = new RowReader(deltas.layers(), codec, Care.TRUSTING);
+            RowReader reader = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP);
             return Stream.of("1", "2", "3", "4")
                     .map(key -> Optional.ofNullable(
                                     reader.read(key.getBytes(UTF_8)).value())

@@ -32,7 +32,7 @@ import dev.tarn.store.Arenas;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.FeedChunk;
-import dev.tarn.store.Lookup.Care;
+import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -388,7 +388,7 @@ class StreamModelTest {
             List<Version> served = versions.stream().filter(this::serves).toList();
             long position = stream.state().position();
             for (Version version : served) {
-                RowReader reader = new RowReader(layers(version), codec, Care.TRUSTING);
+                RowReader reader = new RowReader(layers(version), codec, ColdPagePolicy.MAP);
                 List<String> expected = Lists.transform(KEYS, key -> expected(version, key, position));
                 assertThat(Lists.transform(
                                 KEYS,

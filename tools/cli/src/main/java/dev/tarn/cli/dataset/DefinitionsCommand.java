@@ -1,0 +1,121 @@
+package dev.tarn.cli.dataset;
+
+import dev.tarn.cli.Output;
+import dev.tarn.cli.AdminCommand;
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.TextFormat;
+import dev.tarn.client.Admin;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Definition;
+import dev.tarn.proto.Definitions;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Saves datasets' definitions to a file, and creates the datasets from it, in this cluster or another. */
+abstract class DefinitionsCommand extends AdminCommand {
+    private static final int FORMAT = 1;
+
+    @Parameters(index = "0", paramLabel = "FILE", description = "The file of definitions.")
+    Path file;
+
+    @Parameters(index = "1..*", paramLabel = "NAME", description = "The datasets. Default: all.")
+    List<String> names = new ArrayList<>();
+
+    final List<Definition> chosen(List<Definition> all) {
+        List<String> known = namesOf(all);
+        for (String name : names) {
+            if (!known.contains(name)) {
+                throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + name);
+            }
+        }
+        return all.stream()
+                .filter(definition ->
+                        names.isEmpty() || names.contains(definition.getSpec().getName()))
+                .toList();
+    }
+
+    final void report(List<Definition> done, String text) {
+        ObjectNode document = Output.object();
+        namesOf(done).forEach(document.putArray("datasets")::add);
+        print(document, text.formatted(Output.count(done.size(), "dataset"), file));
+    }
+
+    private static List<String> namesOf(List<Definition> definitions) {
+        return definitions.stream()
+                .map(definition -> definition.getSpec().getName())
+                .toList();
+    }
+
+    @Command(name = "save", description = "Save datasets' settings, schemas and quotas to a new file. It needs no log.")
+    static final class Save extends DefinitionsCommand {
+        @Override
+        protected void run(Admin admin) throws IOException {
+            List<Definition> saved = chosen(new TreeMap<>(admin.state().getDatasetsMap())
+                    .values().stream().map(Save::definition).toList());
+            Definitions all = Definitions.newBuilder()
+                    .setFormat(FORMAT)
+                    .addAllDatasets(saved)
+                    .build();
+            Files.writeString(
+                    file,
+                    TextFormat.printer().escapingNonAscii(false).printToString(all),
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.SYNC);
+            report(saved, "Saved the definitions of %s in %s.");
+        }
+
+        private static Definition definition(Dataset dataset) {
+            return Definition.newBuilder()
+                    .setSpec(dataset.getSpec())
+                    .addAllSchemas(dataset.getSchemasList())
+                    .setQuota(dataset.getQuota())
+                    .build();
+        }
+    }
+
+    @Command(name = "restore", description = "Create the datasets that a saved file defines, without rows.")
+    static final class Restore extends DefinitionsCommand {
+        @Override
+        protected void run(Admin admin) throws IOException {
+            List<Definition> wanted = chosen(read().getDatasetsList());
+            for (Definition definition : wanted) {
+                String name = definition.getSpec().getName();
+                note("Restoring " + name);
+                Dataset dataset = await(admin.defineDataset(definition.getSpec(), definition.getSchemasList()));
+                if (!dataset.getQuota().equals(definition.getQuota())) {
+                    await(admin.setQuota(name, definition.getQuota()));
+                }
+            }
+            report(wanted, "Restored %s from %s.");
+        }
+
+        private Definitions read() throws IOException {
+            Definitions saved;
+            try {
+                saved = TextFormat.parse(Files.readString(file).replaceFirst("^\uFEFF", ""), Definitions.class);
+            } catch (TextFormat.ParseException e) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        file + " is not what this release's `dataset save` writes: " + e.getMessage(),
+                        e);
+            }
+            if (saved.getFormat() != FORMAT) {
+                throw new TarnException(
+                        saved.getFormat() > FORMAT ? ErrorCode.NEWER_FORMAT : ErrorCode.INVALID,
+                        file + " is in format " + saved.getFormat() + "; this release reads format " + FORMAT);
+            }
+            return saved;
+        }
+    }
+}

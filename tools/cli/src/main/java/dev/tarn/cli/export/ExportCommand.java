@@ -1,0 +1,119 @@
+package dev.tarn.cli.export;
+
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.TarnClient;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.status.DatasetRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Save what a dataset reads as, streamed writes included. It needs no log.")
+public final class ExportCommand extends Subcommand {
+    private static final long LOG_TIMEOUT_S = 15;
+
+    @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "A new file: .avro, .jsonl or .jsonl.gz.")
+    Path file;
+
+    @Option(
+            names = "--batch",
+            paramLabel = "VERSION|PUSH",
+            description = "Only the rows that were pushed: of a kept version, or of a held push.")
+    @Nullable
+    String batch;
+
+    @Override
+    protected void run() throws IOException {
+        checkUsage(() -> ExportFile.checkName(file));
+        try (TarnClient client = connect()) {
+            Dataset dataset = await(client.admin().describe(name));
+            try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset))) {
+                if (batch == null) {
+                    exportCurrent(client, dataset, out);
+                } else {
+                    new BatchScan(client, dataset, out).run(find(dataset, batch));
+                    long rows = out.finish();
+                    print(Output.object().put("rows", rows), saved(rows) + ".");
+                }
+            }
+        }
+    }
+
+    private void exportCurrent(TarnClient client, Dataset dataset, ExportFile out) throws IOException {
+        ServerScan.StreamEnds ends = streamEnds(dataset);
+        ServerScan scan = new ServerScan(client, dataset, ends, out);
+        scan.run();
+        long rows = out.finish();
+        long version = States.currentVersion(dataset).getNumber();
+        long lagMs = scan.lagMs();
+        ObjectNode document =
+                Output.object().put("rows", rows).put("version", version).put("lag_ms", lagMs);
+        document.put("log_answered", ends != null).putArray("oversized_keys").addAll(scan.oversizedKeys());
+        String lag = lagMs == GetReply.UNKNOWN_LAG_MS ? "an unknown lag" : "a lag of %,d ms".formatted(lagMs);
+        print(document, saved(rows) + ", from version " + version + " with " + lag + ".");
+        if (!scan.oversizedKeys().isEmpty()) {
+            note("These keys are left out, since their rows are too large for a reply: " + scan.oversizedKeys());
+            markFailed();
+        }
+    }
+
+    private String saved(long rows) {
+        return "Saved " + Output.count(rows, "row") + " in " + file;
+    }
+
+    /** Null if the log doesn't say. */
+    private ServerScan.@Nullable StreamEnds streamEnds(Dataset dataset) {
+        long askedNanos = System.nanoTime();
+        try (LogAdmin log = new KafkaLogAdmin(cluster())) {
+            if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
+                throw new TarnException(ErrorCode.CORRUPT, dataset.getLogFault().getMessage());
+            }
+            CompletableFuture<List<Long>> ends = log.endOffsets(
+                    Topic.stream(dataset.getId()), dataset.getSpec().getPartitions());
+            return new ServerScan.StreamEnds(await(ends.orTimeout(LOG_TIMEOUT_S, TimeUnit.SECONDS)), askedNanos);
+        } catch (TarnException e) {
+            if (e.code() == ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            note("The log doesn't say where the stream ends, so the export has what the furthest replicas hold.");
+            return null;
+        }
+    }
+
+    private Push find(Dataset dataset, String wanted) {
+        String id = dataset.getVersionsList().stream()
+                .filter(version -> Long.toString(version.getNumber()).equals(wanted))
+                .map(version -> DatasetRows.pushId(version.getPushId()))
+                .findFirst()
+                .orElse(wanted);
+        return States.neededPushes(dataset).stream()
+                .filter(push ->
+                        push.hasManifest() && DatasetRows.pushId(push.getId()).equals(id))
+                .findFirst()
+                .orElseThrow(() -> new TarnException(
+                        ErrorCode.NOT_FOUND, name + " has no batch " + wanted + ". See: tarn versions " + name));
+    }
+}

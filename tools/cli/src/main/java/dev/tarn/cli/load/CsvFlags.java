@@ -1,0 +1,33 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.input.InputOptions;
+import dev.tarn.input.InputOptions.Quotes;
+import dev.tarn.input.Warnings;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that settle what CSV leaves open. */
+final class CsvFlags {
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description =
+                    "A cell of CSV that stands for null, besides the empty one. Repeat it for more. Default: \\N.")
+    @Nullable
+    List<String> nulls;
+
+    @Option(
+            names = "--quotes",
+            paramLabel = "standard|none",
+            description =
+                    "Whether quotes in CSV enclose cells, or are plain text. Default: standard, but refuse a quote"
+                            + " that seems to take in other rows.")
+    @Nullable
+    Quotes quotes;
+
+    InputOptions options(Consumer<String> notes) {
+        return new InputOptions(quotes, nulls, new Warnings(warning -> notes.accept("Warning: " + warning + ".")));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.TarnClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cut",
+        description = "Print the stream's position now, for `push --as-of`. Run it before a job reads its inputs.")
+public final class CutCommand extends Subcommand {
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Override
+    protected void run() {
+        try (TarnClient client = connect()) {
+            String text = await(Cut.take(client, name)).text();
+            print(Output.object().put("cut", text), text);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.client.TarnClient;
+import dev.tarn.input.kafka.Ingest;
+import dev.tarn.records.Schemas;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "ingest", description = "Feed a dataset from a Kafka topic of your own. A null value is a delete.")
+public final class IngestCommand extends Subcommand {
+    private static final Duration STOP_WAIT = Duration.ofSeconds(20);
+
+    @Parameters(paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT[,...]", description = "The topic's cluster.")
+    String brokers;
+
+    @Option(names = "--topic", required = true, paramLabel = "TOPIC", description = "The topic to read.")
+    String topic;
+
+    @Option(
+            names = "--avro",
+            paramLabel = "SCHEMA",
+            description = "Values are Avro binary of the schema in this file. Default: JSON objects.")
+    @Nullable
+    Path avro;
+
+    @Option(
+            names = "--consumer-config",
+            paramLabel = "FILE",
+            description = "Properties for Kafka's consumer, such as group.id or security settings.")
+    @Nullable
+    Path consumerConfig;
+
+    @Option(names = "--skip-bad", description = "Report a message that doesn't fit and go on, rather than stop at it.")
+    boolean skipBad;
+
+    @Option(names = "--once", description = "Stop after the messages that the topic has now.")
+    boolean once;
+
+    @Option(
+            names = "--from-beginning",
+            description = "Without offsets, read the whole topic even into a dataset that has streamed writes.")
+    boolean fromBeginning;
+
+    @Option(
+            names = "--keys",
+            paramLabel = "text|json",
+            description = "How a message's key names a row. Default: as the messages with key columns show.")
+    Ingest.@Nullable KeyFormat keys;
+
+    @Option(
+            names = "--confirm",
+            description = "Go on though compaction may have dropped deletes, or a stopped batch may count twice.")
+    boolean confirm;
+
+    @Mixin
+    WriteFlags writes;
+
+    @Override
+    protected void run() throws IOException {
+        Schema schema = avro == null ? null : Schemas.parse(Files.readString(avro));
+        Ingest.Options options = new Ingest.Options(
+                topic,
+                consumerSettings(),
+                schema,
+                keys,
+                checkUsage(writes::rules),
+                skipBad,
+                once,
+                fromBeginning,
+                confirm);
+        AtomicBoolean stop = new AtomicBoolean();
+        CountDownLatch stopped = new CountDownLatch(1);
+        // Stopping between batches spares the next run its wait.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            stop.set(true);
+            var _ = Uninterruptibles.awaitUninterruptibly(stopped, STOP_WAIT);
+        }));
+        try (TarnClient client = connect()) {
+            Ingest ingest = new Ingest(client, name, options);
+            note("Feeding " + name + " from " + topic + ".");
+            report(ingest.run(stop::get));
+        } finally {
+            stopped.countDown();
+        }
+    }
+
+    private Map<String, String> consumerSettings() throws IOException {
+        Properties settings = new Properties();
+        if (consumerConfig != null) {
+            try (Reader in = Files.newBufferedReader(consumerConfig)) {
+                settings.load(in);
+            }
+        }
+        settings.setProperty("bootstrap.servers", brokers);
+        return Maps.fromProperties(settings);
+    }
+
+    private void report(Ingest.Counts counts) {
+        print(
+                Output.object()
+                        .put("messages", counts.messages())
+                        .put("skipped", counts.skipped())
+                        .put("writes", counts.writes()),
+                "Read %s, skipped %,d, and saved %s."
+                        .formatted(
+                                Output.count(counts.messages(), "message"),
+                                counts.skipped(),
+                                Output.count(counts.writes(), "write")));
+    }
+}

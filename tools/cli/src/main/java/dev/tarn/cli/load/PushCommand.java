@@ -1,0 +1,144 @@
+package dev.tarn.cli.load;
+
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.DurationConverter;
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.client.TarnClient;
+import dev.tarn.input.InputFiles;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.PushResult;
+import dev.tarn.status.DatasetRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "push",
+        description = "Load files or folders as a new version, and wait until the healthy regions serve it.")
+public final class PushCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
+    String name;
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "PATH",
+            description = "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, or - for standard input.")
+    List<Path> paths;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "TIME",
+            description =
+                    "How recent the data is: the text of `tarn cut`, an ISO-8601 time, an age such as 3h, or now.  "
+                            + "Streamed writes since then win over it.")
+    @Nullable
+    String asOf;
+
+    @Option(
+            names = "--latest-by",
+            paramLabel = "COL",
+            description = "Of rows with the same key, keep the one with the highest number or time in this column.")
+    @Nullable
+    String latestBy;
+
+    @Option(
+            names = "--compress",
+            description = "Store and send the values with zstd, and a dictionary that is trained on the first rows.")
+    boolean compress;
+
+    @Option(names = "--hold", description = "Load it, but don't serve it until `tarn activate`.")
+    boolean hold;
+
+    @Option(
+            names = "--canary",
+            paramLabel = "REGION",
+            description = "Serve it in this region only, until `tarn activate` or `tarn abort`.")
+    @Nullable
+    String canary;
+
+    @Option(
+            names = "--confirm",
+            description =
+                    "Accept an empty push, a key count far from the current version's, or a missing column or shard.")
+    boolean confirm;
+
+    @Mixin
+    CsvFlags csv;
+
+    @Override
+    protected void run() throws IOException {
+        AsOf time = checkUsage(this::asOf);
+        if (canary != null && hold) {
+            throw wrongUsage("Give --hold or --canary, not both");
+        }
+        String trialRegion = canary == null ? null : knownRegion(canary);
+        InputFiles files = new InputFiles(paths, csv.options(this::note));
+        if (!confirm) {
+            files.requireAllShards();
+        }
+        try (files;
+                TarnClient client = connect()) {
+            PushJob job = await(PushJob.begin(client, name, time, files.listedBytes()));
+            PushResult result =
+                    new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions());
+            if (trialRegion == null) {
+                report(result);
+            } else {
+                long version =
+                        await(client.admin().tryPush(name, result.pushId(), trialRegion, RunningPushCommand.TIMEOUT));
+                print(
+                        document(result).put("version", version).put("canary", trialRegion),
+                        RunningPushCommand.onTrial(name, trialRegion, version));
+            }
+        }
+    }
+
+    private AsOf asOf() {
+        if (asOf == null) {
+            return AsOf.DEFAULT;
+        }
+        return DurationConverter.accepts(asOf) ? AsOf.age(new DurationConverter().convert(asOf)) : AsOf.parse(asOf);
+    }
+
+    private PushJob.Option[] sealOptions() {
+        List<PushJob.Option> options = new ArrayList<>();
+        if (hold || canary != null) {
+            options.add(PushJob.Option.HOLD);
+        }
+        if (confirm) {
+            options.add(PushJob.Option.CONFIRM);
+        }
+        return options.toArray(PushJob.Option[]::new);
+    }
+
+    private static ObjectNode document(PushResult result) {
+        return Output.object()
+                .put("version", result.held() ? null : result.version())
+                .put("keys", result.keys())
+                .put("bytes", result.bytes())
+                .put("push", DatasetRows.pushId(result.pushId()))
+                .put("held", result.held());
+    }
+
+    private void report(PushResult result) {
+        String id = DatasetRows.pushId(result.pushId());
+        String keys = Output.count(result.keys(), "key");
+        print(
+                document(result),
+                result.held()
+                        ? "Push %s has %s, and is held. Serve it with: tarn activate %s --push %s"
+                                .formatted(id, keys, name, id)
+                        : "Version %d of %s is served, with %s.".formatted(result.version(), name, keys));
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tarn.cli.node;
+
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.CheckIn;
+import dev.tarn.proto.CheckInResult;
+import dev.tarn.proto.Members;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.NoteFile;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks the controllers whether a node may start. A whole cluster starts with none to ask, and by then a log node could
+ * have changed Kafka's quorum. So a log node keeps a note of the members, and goes by that.
+ */
+final class Enrolment {
+    private static final long TIMEOUT_MS = 2_000;
+
+    /** A controller may lack the latest change, or not yet know that a server has left its old address. */
+    private static final int ATTEMPTS = 4;
+
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration NOTE_PERIOD = Duration.ofSeconds(3);
+
+    private final ClusterConfig cluster;
+    private final NodeConfig node;
+    private final NoteFile<Members> note;
+
+    Enrolment(ClusterConfig cluster, NodeConfig node) {
+        this.cluster = cluster;
+        this.node = node;
+        note = new NoteFile<>(Path.of(node.dir(), "members-" + cluster.id()), Members.getDefaultInstance());
+    }
+
+    /** Throws CONFLICT with the reason. */
+    void require() throws InterruptedException {
+        try (NettyTransport transport = new NettyTransport(cluster, 1)) {
+            for (int attempt = 1; ; attempt++) {
+                Optional<String> refusal = ask(transport)
+                        .map(result -> Optional.of(result.getRefusal()).filter(reason -> !reason.isEmpty()))
+                        .orElseGet(this::refusalByNote);
+                if (refusal.isEmpty()) {
+                    return;
+                }
+                if (attempt == ATTEMPTS) {
+                    throw new TarnException(ErrorCode.CONFLICT, node.name() + " may not start. " + refusal.get());
+                }
+                Thread.sleep(PAUSE);
+            }
+        }
+    }
+
+    private Optional<String> refusalByNote() {
+        return Optional.of(note.read())
+                .filter(members -> members.getLogRegionsCount() > 0)
+                .flatMap(members -> Memberships.refusal(members, Memberships.of(cluster)));
+    }
+
+    /** Keeps the note up to date. It never returns. */
+    void keepNote() throws InterruptedException {
+        try (NettyTransport transport = new NettyTransport(cluster, 1)) {
+            while (true) {
+                ask(transport)
+                        .map(CheckInResult::getMembers)
+                        .filter(members -> members.getLogRegionsCount() > 0 && !members.equals(note.read()))
+                        .ifPresent(note::write);
+                Thread.sleep(NOTE_PERIOD);
+            }
+        }
+    }
+
+    /** The first answer of any controller. */
+    private Optional<CheckInResult> ask(NettyTransport transport) {
+        CheckIn.Builder checkIn = CheckIn.newBuilder().setNode(node.name()).setMembers(Memberships.of(cluster));
+        if (node.role() == Role.SERVER) {
+            checkIn.setServer(Server.newBuilder()
+                    .setName(node.name())
+                    .setRegion(node.region())
+                    .setAddress(node.address()));
+        }
+        Call call = Call.newBuilder().setCheckIn(checkIn).build();
+        CompletableFuture<Optional<CheckInResult>> first = new CompletableFuture<>();
+        CompletableFuture.allOf(cluster.nodes(Role.CONTROLLER).stream()
+                        .map(controller -> transport
+                                .call(controller.address(), call, TIMEOUT_MS)
+                                .thenAccept(reply -> first.complete(Optional.of(reply.getCheckInResult()))))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> first.complete(Optional.empty()));
+        return first.join();
+    }
+}

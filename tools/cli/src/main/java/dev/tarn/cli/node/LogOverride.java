@@ -1,0 +1,93 @@
+package dev.tarn.cli.node;
+
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Listing;
+import static dev.tarn.client.TarnClient.await;
+
+import dev.tarn.net.NettyTransport;
+import dev.tarn.proto.Call;
+import dev.tarn.proto.DiskHealth;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Reply;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.status.DiskRows;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** It calls the log nodes themselves, since while they wait no controller or server may be able to answer. */
+@Command(
+        name = "override",
+        description = "Have the log go on without the saved writes that its nodes wait for or hold on to.")
+final class LogOverride extends Subcommand {
+    private static final long ASK_TIMEOUT_MS = 3_000;
+    /** A node first copies aside what it gives up. */
+    private static final long OVERRIDE_TIMEOUT_MS = 600_000;
+
+    @Parameters(paramLabel = "NODE", description = "The log nodes to override. The default is all that need it.")
+    List<String> names = List.of();
+
+    @Option(
+            names = "--confirm",
+            description = "Do it, though saved writes may be lost. Without this it only lists them.")
+    boolean confirm;
+
+    @Override
+    protected void run() {
+        List<NodeConfig> nodes = names.isEmpty()
+                ? cluster().nodes(Role.LOG)
+                : names.stream().map(cluster()::node).toList();
+        if (nodes.stream().anyMatch(node -> node.role() != Role.LOG)) {
+            throw wrongUsage("Only log nodes can be overridden");
+        }
+        Listing held = new Listing("waits", "node", "state", "copy", "cause");
+        List<NodeConfig> holding = new ArrayList<>();
+        try (NettyTransport transport = new NettyTransport(cluster(), 1)) {
+            for (NodeConfig node : nodes) {
+                DiskHealth disk = describe(transport, node);
+                if (!disk.getWaiting().isEmpty() || disk.getRefusingCount() > 0) {
+                    holding.add(node);
+                    held.addAll(DiskRows.of(
+                            node.name(), disk.toBuilder().clearRepaired().build()));
+                }
+            }
+            if (confirm) {
+                Call.Builder override = Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance());
+                holding.forEach(node -> call(transport, node, override, OVERRIDE_TIMEOUT_MS));
+            }
+        }
+        String outcome = confirm
+                ? "Overridden. `tarn status` shows whether they have gone on."
+                : "Nothing was changed. If the disks that they need will never return, add --confirm.";
+        print(
+                held.document().put("overridden", confirm && !holding.isEmpty()),
+                holding.isEmpty() ? "No log node that answers is waiting." : held + "\n\n" + outcome);
+        if (!confirm && !holding.isEmpty()) {
+            markFailed();
+        }
+    }
+
+    private DiskHealth describe(NettyTransport transport, NodeConfig node) {
+        try {
+            Call.Builder describe = Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance());
+            return call(transport, node, describe, ASK_TIMEOUT_MS)
+                    .getNodeReport()
+                    .getDisk();
+        } catch (TarnException failure) {
+            if (failure.code() != ErrorCode.UNAVAILABLE) {
+                throw failure;
+            }
+            note(node.name() + " doesn't answer.");
+            return DiskHealth.getDefaultInstance();
+        }
+    }
+
+    private static Reply call(NettyTransport transport, NodeConfig node, Call.Builder call, long timeoutMs) {
+        return await(transport.call(node.guardAddress(), call.build(), timeoutMs));
+    }
+}

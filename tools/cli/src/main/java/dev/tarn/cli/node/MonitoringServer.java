@@ -1,0 +1,131 @@
+package dev.tarn.cli.node;
+
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
+import dev.tarn.net.ConnectionLimit;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.config.SecurityConfig;
+import dev.tarn.security.Keyring;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a node's /metrics, /live and /ready. It starts before the node, which isn't ready until it says so. */
+final class MonitoringServer implements AutoCloseable {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final JvmGcMetrics collections = new JvmGcMetrics();
+    private final @Nullable MonitoringTls tls;
+    private final HttpServer http;
+    private volatile BooleanSupplier ready = () -> false;
+
+    MonitoringServer(NodeConfig node, @Nullable SecurityConfig security) {
+        tls = security == null ? null : new MonitoringTls(Keyring.of(security));
+        http = bind(node, tls);
+        registry.config().commonTags("node", node.name(), "role", node.role().toString(), "region", node.region());
+        collections.bindTo(registry);
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        if (node.role() == Role.LOG || node.role() == Role.SERVER) {
+            File dir = new File(node.dir());
+            Gauge.builder("tarn.disk.free.bytes", dir::getUsableSpace).register(registry);
+            Gauge.builder("tarn.disk.size.bytes", dir::getTotalSpace).register(registry);
+        }
+        Gauge.builder("tarn.ready", () -> ready.getAsBoolean() ? 1 : 0).register(registry);
+        if (tls != null) {
+            Gauge.builder("tarn.certificate.expiry", tls::expirySeconds)
+                    .baseUnit("seconds")
+                    .register(registry);
+        }
+        // A thread each, so that a stalled caller doesn't make the node look dead.
+        http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        http.createContext("/", this::handle);
+        http.start();
+    }
+
+    MeterRegistry registry() {
+        return registry;
+    }
+
+    void setReadiness(BooleanSupplier ready) {
+        this.ready = ready;
+    }
+
+    @Override
+    public void close() {
+        http.stop(0);
+        collections.close();
+    }
+
+    private static HttpServer bind(NodeConfig node, @Nullable MonitoringTls tls) {
+        // The JDK's server takes its limits only from these, and by default has none.
+        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(ConnectionLimit.withinDescriptors(256, 16)));
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+        System.setProperty("sun.net.httpserver.maxRspTime", "30");
+        try {
+            InetSocketAddress address = new InetSocketAddress(node.listen(), node.metricsPort());
+            if (tls == null) {
+                return HttpServer.create(address, 0);
+            }
+            HttpsServer https = HttpsServer.create(address, 0);
+            https.setHttpsConfigurator(tls);
+            return https;
+        } catch (IOException e) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    node.name() + " can't listen on " + node.listen() + ":" + node.metricsPort() + ": "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            switch (exchange.getRequestURI().getPath()) {
+                case "/metrics" -> {
+                    if (tls == null || tls.knows(exchange)) {
+                        reply(exchange, HTTP_OK, registry.scrape());
+                    } else {
+                        reply(exchange, HTTP_FORBIDDEN, "Metrics need the certificate of a user\n");
+                    }
+                }
+                case "/live" -> reply(exchange, HTTP_OK, "live\n");
+                case "/ready" -> {
+                    boolean isReady = ready.getAsBoolean();
+                    reply(exchange, isReady ? HTTP_OK : HTTP_UNAVAILABLE, isReady ? "ready\n" : "not ready\n");
+                }
+                case null, default -> reply(exchange, HTTP_NOT_FOUND, "Try /metrics, /live or /ready\n");
+            }
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, String text) throws IOException {
+        byte[] body = exchange.getRequestMethod().equals("HEAD") ? new byte[0] : text.getBytes(UTF_8);
+        exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+        exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

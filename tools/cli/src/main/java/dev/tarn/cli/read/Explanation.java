@@ -1,0 +1,170 @@
+package dev.tarn.cli.read;
+
+import static dev.tarn.client.TarnClient.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import dev.tarn.client.TarnClient;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeyOrigin;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.RowPage;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.KeyPlacement;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.write.StreamScan;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Json;
+import dev.tarn.records.Origin;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.status.DatasetRows;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where a key's value came from: a replica gives the value and the pushed row, and the log the writes in between. */
+public final class Explanation {
+    private static final long MANY_RECORDS = 1_000_000;
+
+    private final Dataset dataset;
+    private final DatasetCodec codec;
+    private final Version version;
+    /** The version's own, which may be a checkpoint. */
+    private final Push base;
+
+    private Explanation(Dataset dataset, DatasetCodec codec) {
+        this.dataset = dataset;
+        this.codec = codec;
+        version = States.currentVersion(dataset);
+        base = push(version.getPushId());
+    }
+
+    /** Of the version that the client's region serves, with the key's last so many writes. */
+    public static ObjectNode of(TarnClient client, String name, String keyText, int listed, Consumer<String> progress) {
+        Dataset dataset = States.asServedIn(await(client.admin().describe(name)), client.region());
+        byte[] key = DatasetCodec.of(dataset).keys().fromText(keyText);
+        int partition = KeyPlacement.of(dataset.getSpec()).partition(key);
+        RowPage page = client.admin().scan(dataset, partition).origin(client.region(), key);
+        // The replica may have applied a write under a schema that was added meanwhile.
+        DatasetCodec codec = DatasetCodec.of(await(client.admin().describe(name)));
+        Explanation explanation = new Explanation(dataset, codec);
+        KeyHistory history = explanation.replay(client, partition, ByteString.copyFrom(key), page, listed, progress);
+        return explanation.describe(key, partition, page, history);
+    }
+
+    private KeyHistory replay(
+            TarnClient client, int partition, ByteString key, RowPage page, int listed, Consumer<String> progress) {
+        long cut = version.getCut(partition);
+        long from = base.getKeepFromCount() > 0 ? base.getKeepFrom(partition) : cut;
+        KeyHistory history = new KeyHistory(
+                new KeyHistory.Rules(
+                        codec,
+                        dataset.getSpec().getOrderBy(),
+                        dataset.getSpec().getTtlMs(),
+                        cut,
+                        base.hasEventsFromMs() ? base.getEventsFromMs() : Long.MIN_VALUE),
+                page.getOrigin(),
+                listed);
+        if (page.getPosition() - from >= MANY_RECORDS) {
+            progress.accept(
+                    "Reading %,d records of partition %d from the log".formatted(page.getPosition() - from, partition));
+        }
+        StreamScan.read(client, dataset, partition, from, page.getPosition(), (write, logged) -> {
+            if (logged.offset() >= cut) {
+                history.pass(write, logged);
+            }
+            if (write.getKey().equals(key) && !write.hasHeartbeat() && isSound(write)) {
+                history.add(write, logged.offset(), logged.appendTimeMs());
+            }
+            return true;
+        });
+        return history;
+    }
+
+    /** Replicas skip any other. */
+    private boolean isSound(StreamRecord write) {
+        try {
+            StreamRecords.validate(write, codec, Origin.SAVED);
+            return true;
+        } catch (TarnException malformed) {
+            return false;
+        }
+    }
+
+    private ObjectNode describe(byte[] key, int partition, RowPage page, KeyHistory history) {
+        KeyOrigin origin = page.getOrigin();
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        json.set("key", codec.keys().toJson(key));
+        json.put("partition", partition)
+                .put("version", version.getNumber())
+                .put("rollback", version.getRollback())
+                .put("lag_ms", page.getLagMs())
+                .put("too_large", origin.getOversized())
+                .set("value", origin.hasValue() ? row(origin.getValue()) : null);
+        Push push = base.hasOver() ? push(base.getOver()) : base;
+        if (push.getId() == 0) {
+            json.putNull("push");
+        } else {
+            json.putObject("push")
+                    .put("id", DatasetRows.pushId(push.getId()))
+                    .put("version", push.getVersion())
+                    .put("as_of", time(push.getAsOfMs()))
+                    .put("replaced", origin.hasPushedRow() && history.hidesPush())
+                    .set("row", origin.hasPushedRow() ? row(origin.getPushedRow()) : null);
+        }
+        if (base.hasOver()) {
+            json.putObject("checkpoint")
+                    .put("as_of", time(base.getAsOfMs()))
+                    .put("has_writes", origin.hasCheckpointed());
+        }
+        ObjectNode counts = json.putObject("counts");
+        history.counts().forEach((effect, count) -> counts.put(word(effect), count));
+        ArrayNode writes = json.putArray("writes");
+        history.entries().forEach(entry -> describe(entry, writes.addObject()));
+        return json;
+    }
+
+    private void describe(KeyHistory.Entry entry, ObjectNode json) {
+        StreamRecord write = entry.write;
+        json.put("saved", time(entry.savedMs))
+                .put("offset", entry.offset)
+                .put("kind", word(write.getChangeCase()))
+                .put("effect", word(entry.effect))
+                .put("id", write.getId().isEmpty() ? null : write.getId())
+                .put(
+                        "at",
+                        write.hasEventMs()
+                                ? Instant.ofEpochMilli(write.getEventMs()).toString()
+                                : null);
+        if (write.hasPut()) {
+            json.set("fields", row(ByteString.copyFrom(StreamRecords.row(write))));
+        } else if (!write.hasDelete()) {
+            json.set(
+                    "fields",
+                    Json.parse(Json.write(
+                            out -> codec.updates().writeJson(StreamRecords.fields(write), write.hasAdd(), out))));
+        }
+    }
+
+    private JsonNode row(ByteString value) {
+        return Json.parse(codec.values().reader().toJson(value.toByteArray()));
+    }
+
+    private Push push(long id) {
+        return States.push(dataset, id).orElse(Push.getDefaultInstance());
+    }
+
+    private static @Nullable String time(long epochMs) {
+        return epochMs == 0 ? null : Instant.ofEpochMilli(epochMs).toString();
+    }
+
+    private static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

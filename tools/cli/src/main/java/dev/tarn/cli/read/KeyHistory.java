@@ -1,0 +1,176 @@
+package dev.tarn.cli.read;
+
+import dev.tarn.log.LogRecord;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.KeyOrigin;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.AppendWindows;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.store.LogClock;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of each of a key's streamed writes in one version. Replicas keep only the outcome, so this replays the
+ * log by their rules. It holds the last few writes, and counts the rest.
+ */
+final class KeyHistory {
+    enum Effect {
+        APPLIED,
+        /** By a later put or delete. */
+        REPLACED,
+        EXPIRED,
+        /** Its id came shortly before. */
+        REPEAT,
+        /** By the order column. */
+        LATE,
+        /** Its event was before the push's as-of time. */
+        IN_PUSH,
+        /** The log took it outside the window that its writer gave. */
+        FENCED
+    }
+
+    static final class Entry {
+        final StreamRecord write;
+        final long offset;
+        final long savedMs;
+        Effect effect;
+
+        private Entry(StreamRecord write, long offset, long savedMs, Effect effect) {
+            this.write = write;
+            this.offset = offset;
+            this.savedMs = savedMs;
+            this.effect = effect;
+        }
+    }
+
+    /** @param eventsFromMs an add or an append of an earlier event is in the push already */
+    record Rules(DatasetCodec codec, String orderBy, long ttlMs, long cut, long eventsFromMs) {}
+
+    private final Rules rules;
+    private final int listed;
+    private final Deque<Entry> last = new ArrayDeque<>();
+    private final Map<Effect, Long> counts = new EnumMap<>(Effect.class);
+    /** When each came last, oldest first. */
+    private final SequencedMap<String, Long> ids = new LinkedHashMap<>();
+
+    /** The last put or delete that counted. */
+    private @Nullable Entry whole;
+
+    private LogClock clock = LogClock.at(0);
+    private boolean hidesPush;
+    private long order = Long.MIN_VALUE;
+    private long expiresMs = Long.MAX_VALUE;
+
+    KeyHistory(Rules rules, KeyOrigin origin, int listed) {
+        this.rules = rules;
+        this.listed = listed;
+        Delta earlier = origin.getCheckpointed();
+        hidesPush = earlier.getHidesBase();
+        if (earlier.hasExpiresAtMs()) {
+            expiresMs = earlier.getExpiresAtMs();
+        }
+        if (earlier.hasOrder()) {
+            order = earlier.getOrder();
+        } else if (!rules.orderBy.isEmpty() && (hidesPush ? earlier.getRow().hasInline() : origin.hasPushedRow())) {
+            order = rules.codec
+                    .orderColumn()
+                    .ofValue(
+                            hidesPush
+                                    ? ByteBuffer.wrap(PackedValues.unpack(
+                                            earlier.getRow().getInline().toByteArray()))
+                                    : origin.getPushedRow().asReadOnlyByteBuffer())
+                    .orElse(order);
+        }
+    }
+
+    /** For each record of the partition, whichever its key. */
+    void pass(StreamRecord record, LogRecord logged) {
+        clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
+        if (clock.expiry().latestMs() >= expiresMs) {
+            expiresMs = Long.MAX_VALUE;
+            undoApplied(Effect.EXPIRED);
+        }
+    }
+
+    /** Writes from before the cut only tell repeats. */
+    void add(StreamRecord write, long offset, long savedMs) {
+        boolean admitted = AppendWindows.admit(write, savedMs);
+        boolean repeat = admitted && isRepeat(write.getId(), savedMs);
+        if (offset < rules.cut) {
+            return;
+        }
+        Effect effect = !admitted ? Effect.FENCED : repeat ? Effect.REPEAT : judge(write);
+        Entry entry = new Entry(write, offset, savedMs, effect);
+        if (effect == Effect.APPLIED) {
+            expiresMs = rules.ttlMs == 0 ? Long.MAX_VALUE : savedMs + rules.ttlMs;
+            if (write.hasPut() || write.hasDelete()) {
+                undoApplied(Effect.REPLACED);
+                whole = entry;
+                hidesPush = true;
+            }
+        }
+        counts.merge(effect, 1L, Long::sum);
+        last.add(entry);
+        if (last.size() > listed) {
+            last.remove();
+        }
+    }
+
+    /** Oldest first. The last put or delete is among them, however many came after it. */
+    List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>(last);
+        if (whole != null && !last.contains(whole)) {
+            entries.addFirst(whole);
+        }
+        return entries;
+    }
+
+    Map<Effect, Long> counts() {
+        return counts;
+    }
+
+    boolean hidesPush() {
+        return hidesPush;
+    }
+
+    private boolean isRepeat(String id, long savedMs) {
+        while (!ids.isEmpty() && savedMs - ids.firstEntry().getValue() > Limits.ID_WINDOW_MS) {
+            ids.pollFirstEntry();
+        }
+        return !id.isEmpty() && ids.putLast(id, savedMs) != null;
+    }
+
+    private Effect judge(StreamRecord write) {
+        if (write.hasAdd() || write.hasAppend()) {
+            return write.hasEventMs() && write.getEventMs() < rules.eventsFromMs ? Effect.IN_PUSH : Effect.APPLIED;
+        }
+        OptionalLong own =
+                rules.orderBy.isEmpty() ? OptionalLong.empty() : StreamRecords.order(write, rules.orderBy, rules.codec);
+        if (own.orElse(order) < order) {
+            return Effect.LATE;
+        }
+        order = own.orElse(order);
+        return Effect.APPLIED;
+    }
+
+    private void undoApplied(Effect now) {
+        Long applied = counts.remove(Effect.APPLIED);
+        if (applied != null) {
+            counts.merge(now, applied, Long::sum);
+            entries().stream().filter(entry -> entry.effect == Effect.APPLIED).forEach(entry -> entry.effect = now);
+        }
+    }
+}
