@@ -16,8 +16,9 @@ fi
 
 # A module's tests may start a cluster, so modules run side by side only on a large machine.
 maven=(mvn --batch-mode --no-transfer-progress --fail-at-end --threads $((1 + $(nproc 2>/dev/null || echo 1) / 8)))
-# The long recovery tests add about ten minutes, and CI runs them.
-[[ -z ${TARN_LONG_TESTS:-} ]] || maven+=(-Dtarn.long=true -Dtarn.rounds=4)
+# Classes tagged "long" run in CI, and when they are named.
+scope=-DexcludedGroups=long
+[[ -z ${TARN_LONG_TESTS:-} ]] || scope=-Dtarn.rounds=4
 status=0
 
 lint_scripts() {
@@ -43,9 +44,10 @@ test_everything() {
   "${maven[@]}" --quiet spotless:check || status=1
   # Error Prone sees only what is compiled again.
   rm -rf ./*/*/target/classes ./*/*/target/test-classes
-  "${maven[@]}" -Plint -Dmaven.test.failure.ignore verify | tee $LOG || status=1
+  "${maven[@]}" -Plint $scope -Dmaven.test.failure.ignore verify | tee $LOG || status=1
   # Warnings, failed tests and crashed test JVMs fail the run here, as Maven would skip the modules that come after.
   if grep -E '^\[(WARNING\] .*\.java:|ERROR\])' $LOG; then status=1; fi
+  [[ -n ${TARN_LONG_TESTS:-} ]] || echo "The long scenarios were left out. TARN_LONG_TESTS=1 adds them."
 }
 
 test_classes() {

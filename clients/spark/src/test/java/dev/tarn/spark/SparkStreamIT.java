@@ -26,10 +26,12 @@ import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Structured Streaming on real Spark, the shaded jar and a real cluster. */
+@Tag("long")
 class SparkStreamIT {
     private static final String SCHEMA = """
             {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"},

@@ -36,11 +36,13 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Real Spark, the shaded jar and a real cluster. */
+@Tag("long")
 class SparkWriteIT {
     private static final int ROWS_PER_TASK = 4_000;
     private static final Set<String> FAULTS = ConcurrentHashMap.newKeySet();
@@ -342,7 +344,11 @@ class SparkWriteIT {
                         "-Dspark.master=local[2]", "-Dspark.ui.enabled=false", "-Dspark.driver.host=127.0.0.1"));
         java.command()
                 .addAll(List.of(
-                        "../../examples/SparkPush.java", cluster.file().toString(), "east", "example", edges.toString()));
+                        "../../examples/SparkPush.java",
+                        cluster.file().toString(),
+                        "east",
+                        "example",
+                        edges.toString()));
         java.environment().put("CLASSPATH", System.getProperty("java.class.path"));
 
         CommandResult result = CommandRunner.run(java, "");

@@ -49,7 +49,8 @@ class StreamStoreTest {
             assertThat(stream.offsetOf(key(2))).isEqualTo(6);
             stream.trim(5);
             assertThat(read(stream, base, 4, 4)).containsOnly(CLOSED);
-            assertThat(new Lookup(Lookup.ColdPagePolicy.MAP).last(stream, key(0), 5)).isNull();
+            assertThat(new Lookup(Lookup.ColdPagePolicy.MAP).last(stream, key(0), 5))
+                    .isNull();
         }
     }
 

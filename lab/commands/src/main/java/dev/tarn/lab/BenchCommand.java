@@ -1,13 +1,13 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.cluster.LocalCommand;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.Benchmark;
 import dev.tarn.bench.Workload;
 import dev.tarn.bench.peers.PinnedRun;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.cluster.LocalCommand;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;
@@ -46,7 +46,10 @@ import picocli.CommandLine.Parameters;
             SharedBenchCommand.Echo.class
         })
 final class BenchCommand extends Subcommand {
-    @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "A file such as lab/bench/workloads/100x1KB.toml.")
+    @Parameters(
+            paramLabel = "WORKLOAD",
+            arity = "0..1",
+            description = "A file such as lab/bench/workloads/100x1KB.toml.")
     private @Nullable Path file;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Replace one of the file's settings.")

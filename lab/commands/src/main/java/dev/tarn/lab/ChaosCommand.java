@@ -1,9 +1,9 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
 import dev.tarn.verify.chaos.Chaos;
 import dev.tarn.verify.chaos.Outcome;

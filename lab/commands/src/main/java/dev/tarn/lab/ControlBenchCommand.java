@@ -1,11 +1,11 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.bench.control.ControlBench;
 import dev.tarn.bench.control.ControlBench.Figure;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;

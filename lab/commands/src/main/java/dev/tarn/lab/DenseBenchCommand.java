@@ -1,9 +1,9 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import dev.tarn.bench.peers.DenseServer;
 import dev.tarn.bench.peers.DenseServer.Part;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;

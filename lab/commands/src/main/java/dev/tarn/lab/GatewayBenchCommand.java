@@ -1,11 +1,11 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.gateway.GatewayBench;
 import dev.tarn.bench.gateway.GatewayBench.Row;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
 import java.io.IOException;
 import java.time.Duration;

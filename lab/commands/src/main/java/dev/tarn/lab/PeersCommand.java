@@ -1,10 +1,10 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import dev.tarn.bench.peers.Peers;
 import dev.tarn.bench.peers.Shape;
 import dev.tarn.bench.peers.ValkeyProgram;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.peers.ValkeyProgram;
 import dev.tarn.bench.push.PushSpeed;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static java.util.stream.Collectors.joining;
 
 import dev.tarn.bench.peers.Savings;
 import dev.tarn.bench.peers.Savings.Row;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

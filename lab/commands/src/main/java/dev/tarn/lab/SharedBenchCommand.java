@@ -1,8 +1,5 @@
 package dev.tarn.lab;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.node.Exposure;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Stopwatch;
@@ -12,6 +9,9 @@ import dev.tarn.bench.RunResult;
 import dev.tarn.bench.SharedRun;
 import dev.tarn.bench.WindowReport;
 import dev.tarn.bench.Workload;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.node.Exposure;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.condition.OS;
  * only for nodes that get a core, so it is in a module that is built after the other end-to-end tests.
  */
 @EnabledOnOs(OS.LINUX)
+@Tag("long")
 class ChaosIT {
     private static final int CORES_PER_CLUSTER = 8;
     private static final int MOST_CLUSTERS = 4;

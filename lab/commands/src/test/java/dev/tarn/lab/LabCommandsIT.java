@@ -18,7 +18,9 @@ class LabCommandsIT {
     void theLauncherFindsThemAndTheyTakeTheCommonOptions(String command) {
         CommandResult result = run(("help " + command).split(" "));
         assertThat(result.exitCode()).isZero();
-        assertThat(result.stdout()).contains("Usage: tarn " + command, "--cluster", "--json").doesNotContain("tarn-lab");
+        assertThat(result.stdout())
+                .contains("Usage: tarn " + command, "--cluster", "--json")
+                .doesNotContain("tarn-lab");
     }
 
     @Test

@@ -27,6 +27,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Lost and damaged files under a running producer, with two log nodes a region. Nodes 3 to 5 have no vote. */
 @Timeout(300)
+@Tag("long")
 class DamageIT {
     private static final int[] ALL = {0, 1, 2, 3, 4, 5};
     private static final int[] IDENTITIES = new int[ALL.length];

@@ -8,11 +8,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches every state of the guard's model with Spin. {@code -Dtarn.faults=2} takes minutes, and 8 GB. */
+@Tag("long")
 class GuardModelIT {
     private static final int FAULTS = Integer.getInteger("tarn.faults", 1);
 

@@ -3,9 +3,11 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Disks that come back as they were earlier. */
+@Tag("long")
 class OldDiskIT extends ThreeNodes {
     @Test
     void anOldCleanCopyAndALaggingNodeWaitForTheOnlyWholeDisk() throws Exception {
@@ -19,7 +21,7 @@ class OldDiskIT extends ThreeNodes {
     }
 
     /** The same faults, to show that they do harm and that the check sees it. */
-    @LongTest
+    @Test
     void withoutTheGuardTheyLoseSavedRecords() throws Exception {
         leaveNodeOneWithTheOnlyWholeDisk();
         cluster.start(false, 0, 2);
@@ -40,7 +42,7 @@ class OldDiskIT extends ThreeNodes {
         cluster.restoreBackup(0);
     }
 
-    @LongTest
+    @Test
     void anOldSnapshotThatReturnsLastLosesNothing() throws Exception {
         snapshotWhileRunning(0);
         cluster.kill(0, 1, 2);
@@ -64,7 +66,7 @@ class OldDiskIT extends ThreeNodes {
         assertNothingLost(old);
     }
 
-    @LongTest
+    @Test
     void anOldSnapshotAndOneSoundDiskWaitPastTheGracePeriod() throws Exception {
         snapshotWhileRunning(0);
         cluster.kill(0, 1, 2);
@@ -85,7 +87,7 @@ class OldDiskIT extends ThreeNodes {
         writer.awaitProgress();
     }
 
-    @LongTest
+    @Test
     void anOperatorCanVouchForACopyWhileARegionIsGone() throws Exception {
         cluster.kill(0, 1, 2);
         cluster.backUp(0);

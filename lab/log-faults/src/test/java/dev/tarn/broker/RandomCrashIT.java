@@ -8,10 +8,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two log nodes a region. Each round crashes some, spoils one region's disks, and starts them in a random order. */
+@Tag("long")
 class RandomCrashIT {
     private static final int[] ALL = {0, 1, 2, 3, 4, 5};
 
@@ -24,7 +27,7 @@ class RandomCrashIT {
 
     private final Random random = new Random(Long.getLong("tarn.seed", 1));
 
-    @LongTest
+    @Test
     void nothingSavedIsLost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
         try (LogCluster cluster = new LogCluster(root, ALL.length)) {
             cluster.start(ALL);

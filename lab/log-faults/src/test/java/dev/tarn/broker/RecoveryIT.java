@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Crashes, and disks that come back empty, short or moved. */
+@Tag("long")
 class RecoveryIT extends ThreeNodes {
     @Test
     void allCrashAndOneReturnsEmptyAndThenAnotherNeverReturns() throws Exception {
@@ -30,7 +32,7 @@ class RecoveryIT extends ThreeNodes {
         assertNothingLost(wiped);
     }
 
-    @LongTest
+    @Test
     void everyNodeInTurnReturnsEmptyOrOldWhileTheOthersRun() throws Exception {
         for (int node = 0; node < 3; node++) {
             cluster.kill(node);
@@ -46,7 +48,7 @@ class RecoveryIT extends ThreeNodes {
         }
     }
 
-    @LongTest
+    @Test
     void allCrashAndEachNodeInTurnHasItsFilesCutShort() throws Exception {
         for (int node = 0; node < 3; node++) {
             cluster.kill(0, 1, 2);
@@ -70,7 +72,7 @@ class RecoveryIT extends ThreeNodes {
         }
     }
 
-    @LongTest
+    @Test
     void kafkasSnapshotsOfItsMetadataAreNoDamageUnlessTheyAreDamaged() throws Exception {
         cluster.writeMetadata(Writer.TOPIC, 22 << 20);
         for (int node = 0; node < 3; node++) {
@@ -93,7 +95,7 @@ class RecoveryIT extends ThreeNodes {
         assertNothingLost(2);
     }
 
-    @LongTest
+    @Test
     void twoEmptyNodesNeverStartANewLog() throws Exception {
         cluster.kill(0, 1, 2);
         cluster.wipe(0);
@@ -106,7 +108,7 @@ class RecoveryIT extends ThreeNodes {
         assertThat(cluster.dir(1).resolve("kafka")).doesNotExist();
     }
 
-    @LongTest
+    @Test
     void aClusterThatIsStoppedAndMovedKeepsEveryDisk() throws Exception {
         cluster.stopCleanly(0, 1, 2);
         for (int node = 0; node < 3; node++) {
@@ -122,7 +124,7 @@ class RecoveryIT extends ThreeNodes {
     }
 
     /** Prints how long writes stall, which is too dependent on the machine to assert. */
-    @LongTest
+    @Test
     void writesOutlastASilentOrDeadNode() throws Exception {
         for (int round = 0; round < 12; round++) {
             boolean leader = round % 2 == 0;

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Fails if a new Kafka truncates by a way that {@link GuardedBroker} doesn't see. */
 @Timeout(300)
+@Tag("long")
 class RefusalIT {
     private static final int[] ALL = {0, 1, 2, 3, 4, 5};
 

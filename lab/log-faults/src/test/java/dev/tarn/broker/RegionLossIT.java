@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three log nodes a region, so most have no vote. Each round silences the region that leads Kafka's quorum. */
+@Tag("long")
 class RegionLossIT {
     private static final int[] ALL = IntStream.range(0, 9).toArray();
 
     /** Prints how long writes stall, which is too dependent on the machine to assert. */
-    @LongTest
+    @Test
     void writesOutlastTheQuorumLeadersRegion(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
         try (LogCluster cluster = new LogCluster(root, ALL.length)) {
             cluster.start(ALL);

@@ -11,12 +11,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a cut can learn of partitions that have lost their majority. */
 @Timeout(300)
+@Tag("long")
 class StalledEndsIT {
     private static final Topic STREAM = Topic.stream(1);
     private static final Topic BATCH = Topic.batch(1, 2);

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class RandomSchedulesTest {
     @Test
     void everyScheduleKeepsThePromises() {

@@ -1,32 +1,32 @@
 package dev.tarn.cli;
 
-import dev.tarn.cli.read.GetCommand;
-import dev.tarn.cli.read.ExplainCommand;
-import dev.tarn.cli.node.NodeCommand;
-import dev.tarn.cli.load.WriteCommand;
-import dev.tarn.cli.load.RunningPushCommand;
-import dev.tarn.cli.load.PushCommand;
-import dev.tarn.cli.load.IngestCommand;
-import dev.tarn.cli.load.CutCommand;
-import dev.tarn.cli.export.ExportCommand;
-import dev.tarn.cli.demo.DemoCommand;
-import dev.tarn.cli.dataset.VersionsCommand;
-import dev.tarn.cli.dataset.VerifyCommand;
-import dev.tarn.cli.dataset.RollbackCommand;
-import dev.tarn.cli.dataset.DatasetCommand;
-import dev.tarn.cli.cluster.TargetsCommand;
-import dev.tarn.cli.cluster.StatusCommand;
-import dev.tarn.cli.cluster.SecurityCommand;
-import dev.tarn.cli.cluster.RegionCommand;
-import dev.tarn.cli.cluster.LocalCommand;
-import dev.tarn.cli.cluster.ClusterCommand;
-import java.util.ServiceLoader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import dev.tarn.cli.cluster.ClusterCommand;
+import dev.tarn.cli.cluster.LocalCommand;
+import dev.tarn.cli.cluster.RegionCommand;
+import dev.tarn.cli.cluster.SecurityCommand;
+import dev.tarn.cli.cluster.StatusCommand;
+import dev.tarn.cli.cluster.TargetsCommand;
+import dev.tarn.cli.dataset.DatasetCommand;
+import dev.tarn.cli.dataset.RollbackCommand;
+import dev.tarn.cli.dataset.VerifyCommand;
+import dev.tarn.cli.dataset.VersionsCommand;
+import dev.tarn.cli.demo.DemoCommand;
+import dev.tarn.cli.export.ExportCommand;
+import dev.tarn.cli.load.CutCommand;
+import dev.tarn.cli.load.IngestCommand;
+import dev.tarn.cli.load.PushCommand;
+import dev.tarn.cli.load.RunningPushCommand;
+import dev.tarn.cli.load.WriteCommand;
+import dev.tarn.cli.node.NodeCommand;
+import dev.tarn.cli.read.ExplainCommand;
+import dev.tarn.cli.read.GetCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -113,7 +113,8 @@ public final class Tarn {
         }
 
         static String number() throws IOException {
-            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8).strip();
+            return Resources.toString(Resources.getResource(Tarn.class, "version.txt"), UTF_8)
+                    .strip();
         }
     }
 
@@ -125,7 +126,11 @@ public final class Tarn {
         Tarn tarn = new Tarn();
         Failures failures = new Failures(tarn);
         CommandLine commandLine = new CommandLine(tarn);
-        ServiceLoader.load(Lab.class).findFirst().orElseGet(MissingLab::new).commands().forEach(commandLine::addSubcommand);
+        ServiceLoader.load(Lab.class)
+                .findFirst()
+                .orElseGet(MissingLab::new)
+                .commands()
+                .forEach(commandLine::addSubcommand);
         // These settings reach only the commands that have been added.
         commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)

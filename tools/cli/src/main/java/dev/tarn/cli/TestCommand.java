@@ -11,7 +11,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "test", description = "Run the linters and all tests.")
+@Command(name = "test", description = "Run the linters and tests. TARN_LONG_TESTS=1 adds the long scenarios.")
 final class TestCommand extends Subcommand {
     @Parameters(paramLabel = "CLASS", description = "Run only these test classes, and no linter.")
     List<String> classes = new ArrayList<>();

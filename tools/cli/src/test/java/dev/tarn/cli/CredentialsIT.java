@@ -32,10 +32,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whom a secure cluster lets in, for how long, and what a user without rights gets to see. */
+@Tag("long")
 class CredentialsIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final byte[] KEY = {'k'};

@@ -26,10 +26,12 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Which streamed writes a push hides. Each push has only the key -1. */
+@Tag("long")
 class CutIT {
     private static final String SCHEMA = """
             {"type": "record", "name": "Row", "fields": [

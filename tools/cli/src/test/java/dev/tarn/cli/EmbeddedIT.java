@@ -45,10 +45,12 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** On a secure cluster, as a user who may only read the datasets ads.*. */
+@Tag("long")
 class EmbeddedIT {
     private static final int KEYS = 200;
     private static final int PARTITIONS = 2;

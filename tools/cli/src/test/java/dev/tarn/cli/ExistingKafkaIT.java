@@ -28,10 +28,12 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Another cluster's log nodes stand in for the existing Kafka. Its racks aren't named like this cluster's regions. */
+@Tag("long")
 class ExistingKafkaIT {
     private static final ImmutableMap<String, String> RACKS =
             ImmutableMap.of("east", "eastern", "central", "middle", "west", "western");

@@ -30,10 +30,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The cluster's own brokers stand in for the user's. */
+@Tag("long")
 class IngestIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String SCHEMA = """

@@ -24,10 +24,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Tombstones and partial rows. The cluster's own brokers stand in for the user's. */
+@Tag("long")
 class IngestRulesIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String SCHEMA = """

@@ -30,10 +30,12 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The manifests as the manual has them built, without a Kubernetes cluster. */
+@Tag("long")
 class KubernetesIT {
     private static final List<JsonNode> OBJECTS = new ArrayList<>();
     private static final Map<String, JsonNode> PODS = new TreeMap<>();

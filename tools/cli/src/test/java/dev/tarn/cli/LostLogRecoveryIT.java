@@ -32,10 +32,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's "The log is lost", step by step, while a reader checks every answer. */
+@Tag("long")
 class LostLogRecoveryIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String SCHEMA = """

@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands of docs/scale.md, with two processes in place of two machines. */
+@Tag("long")
 class ManyMachinesIT {
     private final TestCluster cluster = TestCluster.shared();
 

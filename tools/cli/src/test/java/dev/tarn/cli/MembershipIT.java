@@ -36,10 +36,12 @@ import org.apache.kafka.clients.admin.QuorumInfo;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes start with wrong files, and commands come late. */
+@Tag("long")
 class MembershipIT {
     private static SmallCluster cluster;
     private static TarnClient client;

@@ -27,10 +27,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Additions, appends, ids and ordered deletes from files and topics. */
+@Tag("long")
 class MergingFeedsIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final String SCHEMA = """

@@ -22,10 +22,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the runbook to three voters a region, and then loses a region and one more of them. */
+@Tag("long")
 class NineLogNodesIT {
     @Test
     void commandsAndPushesOutlastARegionAndOneMoreNode(@TempDir Path dir) throws Exception {

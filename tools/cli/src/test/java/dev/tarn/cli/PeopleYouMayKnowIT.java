@@ -9,9 +9,11 @@ import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The main job on real data: two nightly batches with a stream between them, and a rollback. */
+@Tag("long")
 class PeopleYouMayKnowIT {
     private static final Path SAMPLES = Installation.home()
             .resolve("../../shared/samples/people-you-may-know")

@@ -21,9 +21,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Follows the runbook to add and retire a log node, and to put one region in another's place, with no restart of the rest. */
+@Tag("long")
 class RegionChangeIT {
     private static final byte[] LATER = {1};
 

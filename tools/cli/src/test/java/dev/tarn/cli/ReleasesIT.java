@@ -22,10 +22,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each push has the keys 1 and 2. An answer is written as its version and those keys' values. */
+@Tag("long")
 class ReleasesIT {
     private static final String SCHEMA = """
             {"type": "record", "name": "Row", "fields": [

@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each sample is served as it was read. The input module's tests check that it is read exactly. */
+@Tag("long")
 class SamplesIT {
     private static final Path SAMPLES =
             Installation.home().resolve("../../shared/samples").normalize();

@@ -36,10 +36,12 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Histories of schemas on real nodes with small heaps. */
+@Tag("long")
 class SchemasIT {
     private static TestCluster cluster;
     private static TarnClient client;

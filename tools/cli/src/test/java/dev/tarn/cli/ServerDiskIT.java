@@ -43,9 +43,11 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real servers, one in each region, whose disks are small, full, damaged or mixed up. */
+@Tag("long")
 class ServerDiskIT {
     private static final long DISK_BYTES = 96 << 20;
     /** With a heap that is larger, a sixteenth of this is left for indexes. */

@@ -47,10 +47,12 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Legal writes that once killed, wedged or split real servers. No server may die, and all regions must agree. */
+@Tag("long")
 class StreamBoundsIT {
     private static final String NAME = "bounded";
     private static final String SCHEMA = """

@@ -22,12 +22,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster that release 0.1.0 founded and filled is taken over by this build. */
 @EnabledIfEnvironmentVariable(named = UpgradeIT.RELEASE, matches = ".+", disabledReason = "It needs a built release")
+@Tag("long")
 class UpgradeIT {
     /** The folder with that release's {@code tarn} and {@code lib}. */
     static final String RELEASE = "TARN_PREVIOUS_RELEASE";

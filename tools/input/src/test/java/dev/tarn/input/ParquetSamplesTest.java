@@ -30,12 +30,14 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares every stored value with the library's own row reader, which shares none of our assembly or types. */
+@Tag("long")
 class ParquetSamplesTest {
     private static final Path SAMPLES =
             Path.of("../../../shared/samples").toAbsolutePath().normalize();

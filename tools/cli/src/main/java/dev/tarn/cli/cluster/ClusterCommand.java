@@ -1,11 +1,11 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.Output;
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.AdminCommand;
+import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LogNode;

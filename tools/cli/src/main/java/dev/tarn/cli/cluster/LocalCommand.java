@@ -1,9 +1,9 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.Listing;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.local.LocalNode;

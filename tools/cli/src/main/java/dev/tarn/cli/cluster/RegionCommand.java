@@ -1,8 +1,8 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.cli.AdminCommand;
 import dev.tarn.client.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

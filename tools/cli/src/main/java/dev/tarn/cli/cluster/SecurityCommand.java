@@ -1,9 +1,9 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.Listing;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;

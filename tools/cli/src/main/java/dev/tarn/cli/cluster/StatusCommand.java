@@ -1,14 +1,14 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.dataset.DatasetReport;
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.Listing;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.dataset.DatasetReport;
 import dev.tarn.client.DatasetStatus;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.TarnException;

@@ -1,10 +1,10 @@
 package dev.tarn.cli.cluster;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.HostAndPort;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.protocol.config.NodeConfig;
 import picocli.CommandLine.Command;
 

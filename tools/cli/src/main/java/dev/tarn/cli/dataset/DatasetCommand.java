@@ -1,14 +1,14 @@
 package dev.tarn.cli.dataset;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.Listing;
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.AdminCommand;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;

@@ -1,7 +1,7 @@
 package dev.tarn.cli.dataset;
 
-import dev.tarn.cli.Listing;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.cli.Listing;
 import dev.tarn.client.Admin;
 import dev.tarn.client.StreamedKeys;
 import dev.tarn.client.TarnClient;

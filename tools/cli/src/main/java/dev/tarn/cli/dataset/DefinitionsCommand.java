@@ -1,11 +1,11 @@
 package dev.tarn.cli.dataset;
 
-import dev.tarn.cli.Output;
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.TextFormat;
+import dev.tarn.cli.AdminCommand;
+import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Definition;

@@ -1,10 +1,10 @@
 package dev.tarn.cli.dataset;
 
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.AdminCommand;
 import dev.tarn.client.Admin;
 import dev.tarn.client.VerifyReport;
 import java.util.List;

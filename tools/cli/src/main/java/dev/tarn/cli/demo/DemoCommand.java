@@ -1,11 +1,11 @@
 package dev.tarn.cli.demo;
 
-import dev.tarn.cli.Tarn;
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static dev.tarn.cli.demo.DemoData.DATASET;
 
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.Tarn;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalCluster;

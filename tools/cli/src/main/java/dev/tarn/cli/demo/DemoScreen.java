@@ -1,7 +1,7 @@
 package dev.tarn.cli.demo;
 
-import dev.tarn.cli.Output;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Output;
 import dev.tarn.client.ReadResult;
 import dev.tarn.protocol.TarnException;
 import java.util.Locale;

@@ -1,10 +1,10 @@
 package dev.tarn.cli.export;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;

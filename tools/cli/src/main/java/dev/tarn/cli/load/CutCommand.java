@@ -1,9 +1,9 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import picocli.CommandLine.Command;

@@ -1,9 +1,9 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.kafka.Ingest;
 import dev.tarn.records.Schemas;

@@ -1,11 +1,11 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Output;
-import dev.tarn.cli.DurationConverter;
 import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tarn.cli.DurationConverter;
+import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.push.AsOf;

@@ -1,9 +1,9 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.cli.Output;
-import dev.tarn.cli.AdminCommand;
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.cli.AdminCommand;
+import dev.tarn.cli.Output;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;

@@ -1,7 +1,7 @@
 package dev.tarn.cli.load;
 
-import dev.tarn.cli.Subcommand;
 import dev.tarn.cli.Output;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.push.write.WriteRules;
 import java.nio.file.Path;

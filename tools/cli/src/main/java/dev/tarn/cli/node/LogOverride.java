@@ -1,9 +1,9 @@
 package dev.tarn.cli.node;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Listing;
 import static dev.tarn.client.TarnClient.await;
 
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.DiskHealth;

@@ -1,8 +1,8 @@
 package dev.tarn.cli.node;
 
-import dev.tarn.cli.Subcommand;
 import com.google.common.base.Strings;
 import dev.tarn.broker.BrokerNode;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.controller.ControllerNode;
 import dev.tarn.gateway.GatewayNode;
 import dev.tarn.local.LocalCluster;

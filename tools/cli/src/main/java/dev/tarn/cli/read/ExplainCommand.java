@@ -1,10 +1,10 @@
 package dev.tarn.cli.read;
 
-import dev.tarn.cli.Subcommand;
-import dev.tarn.cli.Listing;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import dev.tarn.cli.Listing;
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tarn.cli.read;
 
-import dev.tarn.cli.Subcommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tarn.cli.Subcommand;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;

@@ -21,10 +21,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 
 /** A gateway with a small heap, under slow clients and SIGTERM. */
+@Tag("long")
 class GatewayProcessIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 

@@ -23,11 +23,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** Each loader gives every member one item, and each reader must find them all. SparkWriteIT covers Spark. */
+@Tag("long")
 class PlacedDatasetIT {
     private static final String NAME = "candidates";
     private static final int MEMBERS = 20;
