@@ -52,7 +52,7 @@ final class CacheTable {
             // Without a branch, which would often be guessed wrong and so hold up the next key's load.
             int bits = 0;
             for (int i = 0; i < BUCKET; i++) {
-                bits |= (((tags[first + i] ^ tag) >>> 2) - 1 >>> 31) << i;
+                bits |= ((((tags[first + i] ^ tag) >>> 2) - 1) >>> 31) << i;
             }
             matches[key] = bits == 0 ? -1 : first + Integer.numberOfTrailingZeros(bits);
         }

@@ -86,7 +86,7 @@ public final class PartitionScan {
         List<Source> sources = survey();
         sources.sort(Comparator.comparing(
                         (Source source) -> !source.server().getRegion().equals(region))
-                .thenComparing(source -> -source.standing().getPosition()));
+                .thenComparingLong(source -> -source.standing().getPosition()));
         for (Source source : sources) {
             try {
                 RowPage page = await(ask(

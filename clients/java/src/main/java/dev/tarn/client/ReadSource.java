@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** What answers the batch-gets of a {@link RawDataset} or a {@link RecordDataset}: the servers, or an embedded reader. */
 public interface ReadSource {
     /**
+     * One batch-get.
+     *
      * @param keys encodes the keys, and may be called more than once
      * @param view what to return in place of whole values
      */

@@ -27,7 +27,7 @@ public final class ValueViews implements AutoCloseable {
     private final Dataset dataset;
     private final Coding coding;
     /** By distinct key, the values that are compressed. Null if none is. */
-    private final byte[] @Nullable [] frames;
+    private final byte @Nullable [] @Nullable [] frames;
 
     private boolean closed;
 

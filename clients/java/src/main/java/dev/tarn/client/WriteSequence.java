@@ -34,7 +34,7 @@ public final class WriteSequence implements AutoCloseable {
         return writer.room(name);
     }
 
-    /** @param writes encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */
+    /** The function encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes) {
         long number = submitted++;
         return writer.write(

@@ -3,6 +3,7 @@ package dev.tarn.spark;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.WriteSequence;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,7 @@ record Connection(Target target, TarnClient client, WriteSequence sequence) {
     }
 
     private static Connection take(Target target) {
-        for (Idle idle : IDLE) {
+        for (Idle idle : List.copyOf(IDLE)) {
             if (idle.connection.target.equals(target) && IDLE.remove(idle)) {
                 return idle.connection;
             }

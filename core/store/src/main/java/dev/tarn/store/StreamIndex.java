@@ -102,7 +102,7 @@ final class StreamIndex implements AutoCloseable {
     long touchGroup(long hash) {
         int first = home(hash) * GROUP;
         long slots = slots() + (long) first * SLOT_BYTES;
-        return memory.get(JAVA_BYTE, first)
+        return (long) memory.get(JAVA_BYTE, first)
                 + memory.get(JAVA_BYTE, slots)
                 + memory.get(JAVA_BYTE, slots + 3 * SLOT_BYTES)
                 + memory.get(JAVA_BYTE, slots + 5 * SLOT_BYTES)

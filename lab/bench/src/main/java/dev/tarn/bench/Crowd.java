@@ -33,7 +33,7 @@ public final class Crowd {
     private static final int THREADS_PER_POOL = 2;
     private static final int REPORT_SECONDS = 5;
 
-    /** @param worstLagMs among those that are ready */
+    /** The lags are of the readers that are ready. */
     public record Report(int second, int ready, long medianLagMs, long worstLagMs, long diskBytes) {
         public String line() {
             return String.format(

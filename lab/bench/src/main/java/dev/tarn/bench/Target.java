@@ -40,7 +40,7 @@ public interface Target {
         default void startSession() {}
     }
 
-    /** @param views in place of the values, where those stay in the reply's buffer */
+    /** It has views in place of the values, where those stay in the reply's buffer. */
     record Answer(
             List<byte @Nullable []> values,
             long version,

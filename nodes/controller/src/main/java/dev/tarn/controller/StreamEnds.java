@@ -73,7 +73,7 @@ final class StreamEnds {
         CompletableFuture<Void> done = new CompletableFuture<>();
         Loop.Timer timer = loop.schedule(MARK_TIMEOUT_MS, () -> done.complete(null));
         List<CompletableFuture<Log.Saved>> marks = StreamMarks.append(world.log(), dataset, offsets.size());
-        var unused = StreamMarks.all(IntStream.range(0, offsets.size())
+        StreamMarks.all(IntStream.range(0, offsets.size())
                         .mapToObj(partition -> marks.get(partition)
                                 .thenAcceptAsync(
                                         mark -> {

@@ -67,7 +67,7 @@ public final class GetDocument implements Json.Content {
             @Nullable List<String> fields,
             ReadOptions options) {
         boolean whole = fields == null || areAll(fields, datasets.known(dataset));
-        return datasets.read(dataset, keys, whole ? null : new View.Fields(fields), options)
+        return datasets.read(dataset, keys, fields == null || whole ? null : new View.Fields(fields), options)
                 .thenApply(result -> new GetDocument(result, fields, whole, options));
     }
 

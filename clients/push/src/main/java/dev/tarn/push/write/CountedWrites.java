@@ -42,7 +42,7 @@ public final class CountedWrites {
         this.untilMs = untilMs;
     }
 
-    /** @param confirmed if the log can't tell, whether to answer that none counted, or else to throw */
+    /** If the log can't tell, it throws unless {@code confirmed}, and then answers that none counted. */
     public static Predicate<Change> find(
             TarnClient client, Dataset dataset, List<Change> changes, long fromMs, long untilMs, boolean confirmed) {
         try {

@@ -22,7 +22,7 @@ public final class StreamScan {
 
     private StreamScan() {}
 
-    /** @param reader returns whether it wants more */
+    /** The reader returns whether it wants more. */
     public static void read(
             TarnClient client,
             Dataset dataset,

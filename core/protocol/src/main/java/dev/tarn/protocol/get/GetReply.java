@@ -41,7 +41,7 @@ public record GetReply(
         UNCHANGED
     }
 
-    /** @param values set where the outcome is FOUND */
+    /** From values that are set where the outcome is FOUND. */
     public static GetReply of(
             long currentVersion, long lagMs, Outcome[] outcomes, byte[] @Nullable [] values, long[] positions) {
         int[] starts = new int[values.length];

@@ -65,7 +65,7 @@ public final class DenseServer {
         MANY_KEYS
     }
 
-    /** @param coldShare of the keys, those read from the disk */
+    /** The cold share is of the keys that were read from the disk. */
     public record Step(String name, List<WindowReport> windows, double coldShare, String note) {
         public String line() {
             return String.format(
@@ -129,7 +129,7 @@ public final class DenseServer {
         corpus = new Corpus(workload(keys, 0, 1));
     }
 
-    /** @param manyKeys how many small keys the step of that name streams */
+    /** The step of that name streams {@code manyKeys} small keys. */
     public static Report run(Path dir, double gigabytes, Set<Part> parts, int manyKeys, Consumer<String> progress)
             throws IOException {
         int keys = (int) (gigabytes * 1e9 / VALUE_BYTES);

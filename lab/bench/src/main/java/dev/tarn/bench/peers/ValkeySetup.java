@@ -30,7 +30,13 @@ record ValkeySetup(long cacheBytes, @Nullable SecurityConfig certificate) {
             tracking-table-max-keys 0
             """;
 
-    private static final String SECURE = """
+    /** A server's configuration file. */
+    String settings(int port) {
+        if (certificate == null) {
+            return TUNED + "port " + port + "\n";
+        }
+        SecurityFolder folder = folderOf(certificate);
+        return TUNED + """
             port 0
             tls-port %1$d
             tls-cert-file "%2$s"
@@ -38,15 +44,7 @@ record ValkeySetup(long cacheBytes, @Nullable SecurityConfig certificate) {
             tls-ca-cert-file "%3$s"
             tls-auth-clients no
             tls-replication yes
-            """;
-
-    /** A server's configuration file. */
-    String settings(int port) {
-        if (certificate == null) {
-            return TUNED + "port " + port + "\n";
-        }
-        SecurityFolder folder = folderOf(certificate);
-        return TUNED + SECURE.formatted(port, folder.identity(certificate.name(), true), folder.trusted());
+            """.formatted(port, folder.identity(certificate.name(), true), folder.trusted());
     }
 
     @Nullable

@@ -83,7 +83,7 @@ public final class TimedTraffic {
                 this::someTime);
     }
 
-    /** @param checkpointMs 0 for the default */
+    /** A checkpoint period of 0 is the default. */
     public CompletableFuture<Void> start(int partitions, long checkpointMs) {
         DatasetSpec spec = DatasetSpec.newBuilder()
                 .setName(name)

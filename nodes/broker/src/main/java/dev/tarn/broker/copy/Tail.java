@@ -22,7 +22,7 @@ public record Tail(int epoch, long end) {
     }
 
     public boolean isBehind(Tail other) {
-        return epoch == other.epoch || epoch == NO_EPOCH || other.epoch == NO_EPOCH
+        return (epoch == other.epoch || epoch == NO_EPOCH || other.epoch == NO_EPOCH)
                 ? end < other.end
                 : epoch < other.epoch;
     }

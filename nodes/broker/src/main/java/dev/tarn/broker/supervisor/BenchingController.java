@@ -29,7 +29,7 @@ public final class BenchingController extends ControllerServer {
 
     /** At once. The broker's own next heartbeat undoes it, unless it is benched. */
     void fence(BrokerRegistration broker) {
-        var unused = controller()
+        controller()
                 .processBrokerHeartbeat(
                         Leaders.CONTEXT,
                         new BrokerHeartbeatRequestData()

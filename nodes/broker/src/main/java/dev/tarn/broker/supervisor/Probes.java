@@ -38,7 +38,7 @@ final class Probes {
     void send() {
         for (NodeConfig node : others) {
             long sentMs = clockMs.getAsLong();
-            var unused = transport.call(node.guardAddress(), ASK, TIMEOUT_MS).thenAccept(reply -> {
+            transport.call(node.guardAddress(), ASK, TIMEOUT_MS).thenAccept(reply -> {
                 long nowMs = clockMs.getAsLong();
                 answers.put(
                         node,

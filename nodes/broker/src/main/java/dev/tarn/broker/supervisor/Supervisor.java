@@ -125,7 +125,7 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void repeat(long periodMs, Runnable task) {
-        var unused = thread.scheduleWithFixedDelay(
+        thread.scheduleWithFixedDelay(
                 () -> {
                     try {
                         task.run();

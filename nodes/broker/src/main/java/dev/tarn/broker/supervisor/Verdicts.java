@@ -1,5 +1,7 @@
 package dev.tarn.broker.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.broker.supervisor.Survey.Link;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.HashMap;
@@ -59,11 +61,11 @@ final class Verdicts {
             signs.forEach(sign -> sign.giveWay(nowMs));
         }
         List<String> slow = survey.regions().stream()
-                .filter(region -> slowRegions.get(region).observe(survey.isSlow(region), nowMs))
+                .filter(region -> requireNonNull(slowRegions.get(region)).observe(survey.isSlow(region), nowMs))
                 .toList();
         Map<NodeConfig, String> suspects = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
-            if (slowDisks.get(node).observe(survey.hasSlowDisk(node), nowMs)) {
+            if (requireNonNull(slowDisks.get(node)).observe(survey.hasSlowDisk(node), nowMs)) {
                 suspects.put(node, "its disk is slow");
             }
             if (slow.contains(node.region())) {
@@ -71,7 +73,8 @@ final class Verdicts {
             }
         }
         List<String> fitHubs = survey.regions().stream()
-                .filter(region -> hubs.get(region).observe(survey.isHub(region), nowMs) && !slow.contains(region))
+                .filter(region ->
+                        requireNonNull(hubs.get(region)).observe(survey.isHub(region), nowMs) && !slow.contains(region))
                 .toList();
         // A verdict that is only being held gives way to one that is still borne out.
         Optional<String> hub = fitHubs.stream()

@@ -165,7 +165,7 @@ class SupervisorTest {
         int changes = 0;
         for (Set<NodeConfig> out = Set.of(); nowMs < 600_000; ) {
             for (int node : List.of(4, 5)) {
-                syncMs[node] = out.contains(nodes.get(node)) || nowMs < node * node * 1_000L ? 2 : 100;
+                syncMs[node] = out.contains(nodes.get(node)) || nowMs < 1_000L * node * node ? 2 : 100;
             }
             Set<NodeConfig> next = run(100).suspects().keySet();
             changes += next.equals(out) ? 0 : 1;

@@ -133,7 +133,7 @@ public final class LogEnds {
         ProveEnds.Builder question = ProveEnds.newBuilder();
         watches.forEach(watch -> question.addPartitions(watch.partition));
         long sentMs = resources.loop().nowMs();
-        var unused = resources
+        resources
                 .live()
                 .transport()
                 .call(

@@ -38,7 +38,7 @@ public final class ClockWitness {
         this.source = source;
     }
 
-    /** @param first is random, so that servers ask different nodes */
+    /** It starts with the node {@code first}, which is random so that servers ask different ones. */
     public static ClockWitness of(Loop loop, List<NodeConfig> logNodes, long first, Transport transport) {
         if (logNodes.isEmpty()) {
             return new ClockWitness(loop, null);
@@ -80,7 +80,7 @@ public final class ClockWitness {
             return;
         }
         asking = true;
-        var unused = source.apply(failures)
+        source.apply(failures)
                 .whenCompleteAsync(
                         (answer, failure) -> {
                             asking = false;

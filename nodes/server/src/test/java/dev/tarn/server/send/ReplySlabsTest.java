@@ -17,6 +17,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.List;
@@ -148,7 +149,7 @@ class ReplySlabsTest {
 
     /** Returns no receipt, and reads only when it is told to. */
     private final class Caller implements AutoCloseable {
-        final Socket socket = new Socket("127.0.0.1", server.port());
+        final Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
         final DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         final DataOutputStream out = new DataOutputStream(socket.getOutputStream());
         int receipts;
