@@ -28,6 +28,6 @@ lag hidden, hits mixed with another version) within 22 seeds.
 
 ## What it saves
 
-[The figures](../docs/performance-features.md#the-clients-cache) show that a cache saves keys, but hardly any messages on
+[The figures](figures-0.1.0.md#the-clients-cache) show that a cache saves keys, but hardly any messages on
 large batches: of 100 keys some always miss. It doesn't cure fan-out, and it costs the client CPU, so it is off unless a read
 names one.

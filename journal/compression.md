@@ -10,8 +10,8 @@ At 15 KB a value, a server's time goes to moving bytes, so sending fewer is the 
 | Ids and floats | zstd | 1.06 | 24 | 18 |
 | | With a dictionary | 1.07 | 29 | 18 |
 
-The last rows are why a value that shrinks by less than an eighth is stored as it is. The product's figures are in
-[docs/performance-features.md](../docs/performance-features.md#compression).
+The last rows are why a value that shrinks by less than an eighth is stored as it is. The product's are among
+[the figures of 0.1.0](figures-0.1.0.md#compression).
 
 ## Where the setting and the dictionary go
 

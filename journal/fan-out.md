@@ -51,7 +51,7 @@ form. Letting each client prefer a few of a slice's servers would test that. It 
 
 ## The ring's peaks
 
-The build of [the manual's table](../docs/scale.md#peak-reads), on the placement without slices. A plus marks the last step tried.
+The build of [the table of peak reads](figures-0.1.0.md#peak-reads), on the placement without slices. A plus marks the last step tried.
 
 | Servers | Messages per key | Keys/s a server at p99 under 5 ms | Under 15 ms | Under 50 ms |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Ingestion: fencing, yielding, and the cost of fsync and of a byte
 
-Figures are single runs on a 32-vCPU virtual machine with one disk for all three regions. Current ones are in
-docs/ingestion.md.
+Figures are single runs on a 32-vCPU virtual machine with one disk for all three regions. The final ones are among
+[the figures of 0.1.0](figures-0.1.0.md).
 
 ## Fencing `tarn ingest`
 

@@ -4,7 +4,7 @@
 
 A server's reads are judged per core, and popular keys are also the updated ones, so a hit in the stream store has to cost
 what a hit in the base does. Any replica must be able to feed any other from any position. Damage must never read as a
-value or as "absent". Current figures are in [docs/local-store.md](../docs/local-store.md).
+value or as "absent". Current figures are in [the manual](../docs/performance.md#larger-than-memory).
 
 ## The engine
 

@@ -15,7 +15,7 @@ and the servers spent their core on refusals and on parts of reads that failed a
 | Deadlines in the request | Not built. They drop work only once it is 10 s old |
 | A limit from latency over its recent minimum, as in TCP Vegas | Not built. Under lasting overload the minimum drifts up, and each client that measures it anew raises it for the others |
 | Refusing at random by the share of reads accepted | Not built. With a margin small enough to protect a neighbour, it takes tens of intervals to recover |
-| **A window of 1,000 / wait, a queue in the client, and a rate for quotas** | Chosen. It needs no history and no message. The figures are in [the manual](../docs/rebuilds.md#overload) |
+| **A window of 1,000 / wait, a queue in the client, and a rate for quotas** | Chosen. It needs no history and no message. The figures are [those of 0.1.0](figures-0.1.0.md#overload) |
 
 The queue is first in, first out. Newest first would answer sooner, but starves a caller that keeps thousands of reads
 outstanding and is not overloading anything.

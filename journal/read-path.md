@@ -160,7 +160,7 @@ result by 7%, so a single ratio can be off by a third. Faster machines gave both
   and each client has one network thread.
 - **Tarn** runs with three regions of log and fsync on. A server's whole process is on its one core: the feed, the collector
   and the compiler too. Sessions are on, and clients check every checksum. The other regions' servers are stopped, so that no
-  hedge can use them. In `1x1KB`, reads of a key that has been slow may [share an answer](../docs/rebuilds.md#a-hot-key), which Valkey's
+  hedge can use them. In `1x1KB`, reads of a key that has been slow may [share an answer](figures-0.1.0.md#a-hot-key), which Valkey's
   don't; how many did was not counted.
 - **Valkey 9.1** runs one instance a core, without persistence, with `prefetch-batch-max-size 128`,
   `min-string-size-avoid-copy-reply 8192` and huge pages. The client shards the keys and pipelines one `MGET` per instance.
@@ -187,7 +187,7 @@ three times each with a fresh seed. The default local cluster of 3 × 4 servers 
 | Baseline | 6.08, 4.54, 5.76 | 4,851, 4,376, 4,669 | 2,739, 2,507, 2,717 | 47 to 66 |
 | `0fb2bc4` | 3.49, 2.59, 2.82 | 2,759, 2,660, 2,833 | 2,449, 2,404, 2,590 | 75 to 108 |
 
-No read failed or was wrong. Writes take longer to be readable because leaders [let them gather](../docs/ingestion.md#the-stream).
+No read failed or was wrong. Writes take longer to be readable because leaders [let them gather](../docs/architecture.md#one-write).
 At this rate a server's CPU goes mostly to waking threads and to compiling, so its cost per key is far above that at its peak.
 
 TLS was measured once, at commit `37dd2e0`: with `--secure`, 2,862 server ns a key, where plain runs took 2,260 to 3,748.

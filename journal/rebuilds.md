@@ -35,7 +35,7 @@ even with tiny data, against a target of 2 s.
 
 ## Pacing copies
 
-The figures are in [the manual](../docs/rebuilds.md).
+The figures are with [those of 0.1.0](figures-0.1.0.md#a-mass-rebuild).
 
 | Seen | Cause | Change |
 |---|---|---|

@@ -60,7 +60,7 @@ another, so two rounds outlasted the limit. A round beforehand did not help; rea
 
 ## The history at 3 × 200, window by window
 
-[The manual](../docs/scale.md#one-history-at-3--200) has its events and verdicts. It ran before release 0.1.0, on the ring placement.
+[The figures of 0.1.0](figures-0.1.0.md#one-history-at-3--200) have its events and verdicts. It ran before release 0.1.0, on the ring placement.
 The columns are the p99 of each 10 s window, in ms. A write belongs to the window in which it was due.
 
 | From second | | 100 × 1 KB | 1–20 × 15 KB | Save | Save-to-readable |

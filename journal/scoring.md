@@ -3,8 +3,8 @@
 ## The problem
 
 A score needs 1 KB of a 15 KB record, but an entry has one checksum. Copying and checking a whole record took about 1.1 µs
-in the prototypes, and five times Valkey's rate left about 0.7 µs for everything. Current figures are in
-[docs/performance-features.md](../docs/performance-features.md).
+in the prototypes, and five times Valkey's rate left about 0.7 µs for everything. The results are among
+[the figures of 0.1.0](figures-0.1.0.md#scoring).
 
 ## Reading less
 

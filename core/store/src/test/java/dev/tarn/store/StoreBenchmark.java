@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Prints the figures in docs/local-store.md. Takes an empty directory, and needs 4 GB of it. */
+/** Times look-ups and compaction. Takes an empty directory, and needs 4 GB of it. */
 final class StoreBenchmark {
     private static final int BATCH_KEYS = 100;
 
