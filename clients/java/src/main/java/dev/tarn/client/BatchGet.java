@@ -54,6 +54,9 @@ final class BatchGet {
     private Route route;
     private VersionRead read;
     private long newestVersion;
+    /** The oldest version that a reply has given as current. */
+    private long oldestCurrent = Long.MAX_VALUE;
+
     private int salt;
     private long pauseMs = FIRST_PAUSE_MS;
     private long resumeAtMs = NEVER;
@@ -197,8 +200,12 @@ final class BatchGet {
         return read.complete();
     }
 
+    /** Even an empty disk holds a version that has no push. It is a fallback only where a server still serves it. */
     private boolean mayFallBack() {
-        return heldVersion == 0 && route.fallbackFrom(read.version()) >= batch.versionFloor;
+        long fallback = route.fallbackFrom(read.version());
+        return heldVersion == 0
+                && fallback >= batch.versionFloor
+                && (route.hasPush(fallback) || oldestCurrent <= fallback);
     }
 
     /** Plans again for keys that went to a server that is down, since those don't wait. */
@@ -230,6 +237,7 @@ final class BatchGet {
                             + route.dataset.getSpec().getName()
                             + " doesn't have: its token is forged, or the log has lost data. Start a new session");
         }
+        oldestCurrent = Math.min(oldestCurrent, reply.currentVersion());
         if (part.replica.remote()) {
             distanceMs = Math.max(distanceMs, part.peer().latency.quickestMs());
         }

@@ -57,4 +57,10 @@ final class Route {
                 .max()
                 .orElse(-1);
     }
+
+    boolean hasPush(long version) {
+        return States.version(dataset, version)
+                .filter(kept -> kept.getPushId() != 0)
+                .isPresent();
+    }
 }

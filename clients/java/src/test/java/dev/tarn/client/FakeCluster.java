@@ -111,7 +111,7 @@ final class FakeCluster implements Transport {
                 .setSpec(spec.setPartitions(partitions))
                 .addAllSchemas(List.of(schemas));
         dataset.addAllTrim(Collections.nCopies(partitions, 0L))
-                .addVersions(Version.newBuilder().setNumber(1));
+                .addVersions(Version.newBuilder().setNumber(1).setPushId(1));
         for (String region : REGIONS) {
             RegionPlacement.Builder placement = RegionPlacement.newBuilder();
             for (int partition = 0; partition < partitions; partition++) {
@@ -138,7 +138,10 @@ final class FakeCluster implements Transport {
     }
 
     void activate(long version) {
-        changeDataset("d", dataset -> dataset.addVersions(Version.newBuilder().setNumber(version)));
+        changeDataset(
+                "d",
+                dataset -> dataset.addVersions(
+                        Version.newBuilder().setNumber(version).setPushId(version)));
     }
 
     TarnClient connect() {

@@ -132,4 +132,21 @@ class RightAnswersTest {
         cluster.loop.schedule(3000, () -> set("east", node -> node.newestHeldVersion = 3));
         assertThat(read(client, ReadOptions.DEFAULT).version()).isEqualTo(3);
     }
+
+    @Test
+    void wipedServersDoNotAnswerFromTheEmptyVersionBeforeTheFirstPush() {
+        cluster.changeDataset(
+                "d",
+                dataset -> dataset.clearVersions()
+                        .addVersions(Version.getDefaultInstance())
+                        .addVersions(Version.newBuilder().setNumber(1).setPushId(1)));
+        TarnClient client = cluster.connect();
+        set("", node -> node.newestHeldVersion = 0);
+        cluster.assertFails(client.raw("d").getAllAsync(keys(50), ReadOptions.DEFAULT), ErrorCode.UNAVAILABLE);
+        cluster.assertFails(client.raw("d").getAllAsync(keys(50), HASTY), ErrorCode.UNAVAILABLE);
+
+        // Servers that haven't heard of the push do serve that version.
+        set("", node -> node.knownVersion = 0);
+        assertThat(read(client, ReadOptions.DEFAULT).version()).isZero();
+    }
 }
