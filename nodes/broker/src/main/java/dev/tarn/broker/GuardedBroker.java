@@ -92,7 +92,12 @@ final class GuardedBroker extends BrokerServer {
     private Properties withoutSyncs(String topic, Properties settings) {
         Properties changed = new Properties();
         changed.putAll(settings);
-        if (KafkaFiles.isGuarded(topic) && config().getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG) > 1) {
+        String inSync = settings.getProperty(
+                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                String.valueOf(config().getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)));
+        if (KafkaFiles.isGuarded(topic)
+                && Integer.parseInt(inSync.trim()) > 1
+                && SyncedReplication.hasFollowers(metadataCache().currentImage().topics(), topic)) {
             changed.setProperty(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE));
         }
         return changed;

@@ -1,6 +1,14 @@
 package dev.tarn.broker;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.lang.reflect.Field;
+import java.util.List;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicDelta;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.image.TopicsDelta;
+import org.apache.kafka.image.TopicsImage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -83,6 +91,29 @@ final class SyncedReplication extends ReplicaManager {
     @Override
     public String loggerName() {
         return ReplicaManager.class.getName();
+    }
+
+    /** Whether each partition has one. Without, Kafka saves on the leader alone, whatever the topic's settings ask. */
+    static boolean hasFollowers(TopicsImage topics, String name) {
+        TopicImage topic = topics.getTopic(name);
+        return topic != null && topic.partitions().values().stream().allMatch(copies -> copies.replicas.length > 1);
+    }
+
+    /** A topic syncs with each append from before it loses its followers until after it has gained them. */
+    @Override
+    public void applyDelta(TopicsDelta delta, MetadataImage image) {
+        Map<Boolean, List<String>> changed = delta.changedTopics().values().stream()
+                .map(TopicDelta::name)
+                .filter(name -> KafkaFiles.isGuarded(name) && delta.image().getTopic(name) != null
+                        && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
+                .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
+        changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
+        super.applyDelta(delta, image);
+        changed.getOrDefault(true, List.of()).forEach(this::configureAgain);
+    }
+
+    private void configureAgain(String topic) {
+        logManager().updateTopicConfig(topic, metadataCache().topicConfig(topic), false, false);
     }
 
     @Override
