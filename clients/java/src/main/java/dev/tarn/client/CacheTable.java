@@ -84,6 +84,10 @@ final class CacheTable {
         return found;
     }
 
+    synchronized long bytes() {
+        return bytes;
+    }
+
     /** One that is larger than the cache is left out. */
     synchronized void put(CacheEntry entry, long hash) {
         if (entry.bytes() > maxBytes) {

@@ -37,6 +37,7 @@ class CacheTableTest {
         }
         for (int cold = 100; cold < 50_000; cold++) {
             put(cold, hash(cold), 1000);
+            assertThat(table.bytes()).isLessThanOrEqualTo(MAX_BYTES);
             assertThat(find(1, null, cold % 100, hash(cold % 100))).isNotNull();
         }
         int held = IntStream.range(0, 50_000)
@@ -54,6 +55,7 @@ class CacheTableTest {
         put(1, 7, 10);
         put(1, 7, 20);
         assertThat(find(1, null, 1, 7).keyAndValue).hasSize(Integer.BYTES + 20);
+        assertThat(table.bytes()).isEqualTo(find(1, null, 1, 7).bytes());
         assertThat(find(1, null, 2, 7)).isNull();
         assertThat(find(2, null, 1, 7)).isNull();
         assertThat(find(1, new View.Fields(List.of("a")), 1, 7)).isNull();

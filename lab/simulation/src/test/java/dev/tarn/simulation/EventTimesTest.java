@@ -12,7 +12,7 @@ class EventTimesTest {
 
     @Test
     void lateWritesLoseAndTheRestCountOnceUnderRandomFaults() {
-        int schedules = Math.max(1, Integer.getInteger("simulation.schedules", 2000) / 50);
+        int schedules = Math.max(1, Integer.getInteger("simulation.schedules", 2000) / 20);
         LongAdder versions = new LongAdder();
         Schedules.check(Long.getLong("simulation.seed", 1), schedules, Shape::draw, simulation -> {
             World world = simulation.world;
@@ -28,6 +28,9 @@ class EventTimesTest {
             RandomSchedule.run(simulation);
             simulation.faults.heal();
             // With the tiny sizes a copy moves 256 bytes at a time, and is slower than these writes.
+            if (!world.shape.sizes().equals(Shape.TINY)) {
+                simulation.replicas.awaitFresh(world.scheduler.nowMs(), PATIENCE_MS);
+            }
             world.scheduler.await(PATIENCE_MS, "The last writes", timed.stop());
             simulation.replicas.awaitFresh(world.scheduler.nowMs(), PATIENCE_MS);
             world.scheduler.await(PATIENCE_MS, "Reading it back", timed.readBack());

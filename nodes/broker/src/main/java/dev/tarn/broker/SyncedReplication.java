@@ -3,13 +3,8 @@ package dev.tarn.broker;
 import static java.util.stream.Collectors.partitioningBy;
 
 import java.lang.reflect.Field;
-import java.util.List;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.image.TopicDelta;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.image.TopicsDelta;
-import org.apache.kafka.image.TopicsImage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import kafka.server.BrokerBlockingSender;
@@ -26,6 +21,11 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicDelta;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.image.TopicsDelta;
+import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.server.PartitionFetchState;
 import org.apache.kafka.server.ReplicaFetch;
 import org.apache.kafka.server.ResultWithPartitions;
@@ -104,7 +104,8 @@ final class SyncedReplication extends ReplicaManager {
     public void applyDelta(TopicsDelta delta, MetadataImage image) {
         Map<Boolean, List<String>> changed = delta.changedTopics().values().stream()
                 .map(TopicDelta::name)
-                .filter(name -> KafkaFiles.isGuarded(name) && delta.image().getTopic(name) != null
+                .filter(name -> KafkaFiles.isGuarded(name)
+                        && delta.image().getTopic(name) != null
                         && hasFollowers(delta.image(), name) != hasFollowers(image.topics(), name))
                 .collect(partitioningBy(name -> hasFollowers(image.topics(), name)));
         changed.getOrDefault(false, List.of()).forEach(this::configureAgain);
