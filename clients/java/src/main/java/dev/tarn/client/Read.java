@@ -213,6 +213,8 @@ final class Read implements Runnable, ReadLimit.Applicant {
             hasPlace = false;
             if (get.read().complete() && !calls.isEmpty()) {
                 get.limit().leaveAnswered(nowMs - get.startMs(), get.distanceMs(), nowMs);
+            } else if (nowMs >= request.deadlineMs() && !calls.isEmpty()) {
+                get.limit().leaveTimedOut(nowMs - get.startMs(), nowMs);
             } else {
                 get.limit().leave();
             }

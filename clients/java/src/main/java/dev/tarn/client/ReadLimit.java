@@ -15,6 +15,9 @@ import java.util.List;
  */
 final class ReadLimit {
     private static final int TIMEOUT_PER_PATIENCE = 5;
+    /** A read with a short timeout may spend up to half of it to outlast this. */
+    private static final long HICCUP_MS = 50;
+
     private static final long SHORT_PATIENCE_MS = 20;
     private static final long OVERLOAD_MEMORY_MS = 1_000;
     private static final long REVIEW_MS = 2;
@@ -57,13 +60,17 @@ final class ReadLimit {
                 return true;
             }
             if (queue.size() < MAX_WAITING) {
-                queue.add(new Waiting(applicant, nowMs, (deadlineMs - nowMs) / TIMEOUT_PER_PATIENCE));
+                queue.add(new Waiting(applicant, nowMs, patienceMs(deadlineMs - nowMs)));
                 scheduleReview();
                 return false;
             }
         }
         applicant.refuse();
         return false;
+    }
+
+    private static long patienceMs(long timeoutMs) {
+        return Math.max(timeoutMs / TIMEOUT_PER_PATIENCE, Math.min(timeoutMs / 2, HICCUP_MS));
     }
 
     synchronized boolean isCrowded() {
@@ -77,7 +84,13 @@ final class ReadLimit {
         leave();
     }
 
-    /** Gives back the place of a read that failed, or that waits for something other than the servers' time. */
+    /** Behind a queue that is longer than their timeout no reads are answered, so only these can tell of it. */
+    synchronized void leaveTimedOut(long tookMs, long nowMs) {
+        window.recordTimeout(tookMs, underWay, nowMs);
+        leave();
+    }
+
+    /** Gives back the place of a read that failed otherwise, or that waits for something other than the servers' time. */
     synchronized void leave() {
         underWay--;
         if (!queue.isEmpty() && !admissionScheduled) {

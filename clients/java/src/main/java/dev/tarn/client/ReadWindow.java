@@ -51,7 +51,15 @@ final class ReadWindow {
 
     /** @param distanceMs the part of the read's time that crossing to another region explains */
     void record(long tookMs, long distanceMs, int underWay, long nowMs) {
-        long waitMs = Math.max(1, tookMs - distanceMs);
+        record(tookMs, Math.max(1, tookMs - distanceMs), distanceMs, underWay, nowMs);
+    }
+
+    /** Nobody knows how long the read would have waited, so it counts as jammed however short its timeout was. */
+    void recordTimeout(long tookMs, int underWay, long nowMs) {
+        record(tookMs, Math.max(tookMs, JAM_WAIT_MS), 0, underWay, nowMs);
+    }
+
+    private void record(long tookMs, long waitMs, long distanceMs, int underWay, long nowMs) {
         // A distant region gets the same rate of reads, which takes a larger window.
         largestEarned = Math.max(largestEarned, READS_TIMES_WAIT_MS / waitMs * (1 + (double) distanceMs / waitMs));
         shortestWaitMs = Math.min(shortestWaitMs, waitMs);

@@ -91,15 +91,13 @@ final class Reader implements ReadSource {
                 options,
                 nowMs + options.timeout().toMillis(),
                 shape,
-                new CompletableFuture<>(),
+                new ReadFuture<>(this),
                 metersOf(name),
                 loop.nowNanos());
         if (options.cache() != null && options.cache().owner != this) {
             request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
         } else if (blocking && isOnALane()) {
-            request.fail(new TarnException(
-                    ErrorCode.INVALID,
-                    "A blocking read can't be made in what is chained to another read. Use its Async form"));
+            request.fail(ReadFuture.waitRefused());
         } else {
             start(request, nowMs, false, blocking);
         }
@@ -121,7 +119,7 @@ final class Reader implements ReadSource {
         return byDataset;
     }
 
-    private boolean isOnALane() {
+    boolean isOnALane() {
         for (ReadLane lane : lanes) {
             if (lane.lane.isCurrent()) {
                 return true;

@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -28,12 +29,20 @@ final class Rehearsal {
             for (int i = 0; i < READS; i++) {
                 read(standIn, keys, timeout);
             }
+            TarnClient.await(standIn.getAllAsync(keys, options(timeout)).handle((result, failure) -> true));
         }
         read(real, List.of(new byte[1]), timeout);
     }
 
     private static void read(RawDataset dataset, List<byte[]> keys, Duration timeout) {
-        ReadOptions options = ReadOptions.in(new Session()).withTimeout(timeout);
-        TarnClient.await(dataset.getAllAsync(keys, options).handle((result, failure) -> true));
+        try {
+            dataset.getAll(keys, options(timeout));
+        } catch (TarnException e) {
+            // The caller's own reads will tell.
+        }
+    }
+
+    private static ReadOptions options(Duration timeout) {
+        return ReadOptions.in(new Session()).withTimeout(timeout);
     }
 }

@@ -3,7 +3,7 @@ package dev.tarn.client;
 /**
  * A server that holds a partition, with what the control state says of it.
  *
- * @param avoided whether it or its region is drained, or the region is unhealthy or behind on the dataset
+ * @param avoided whether it is warming up, it or its region is drained, or the region is unhealthy or behind on the dataset
  */
 record Replica(Peer peer, boolean up, boolean avoided, boolean remote) {
     private static final int HEALTH_BITS = 3;

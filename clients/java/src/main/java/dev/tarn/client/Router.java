@@ -193,7 +193,7 @@ final class Router {
 
     private Replica replica(Server server, List<String> servingRegions) {
         boolean remote = !server.getRegion().equals(region);
-        boolean avoided = server.getDrained() || !servingRegions.contains(server.getRegion());
+        boolean avoided = server.getDrained() || server.getWarming() || !servingRegions.contains(server.getRegion());
         return new Replica(peers.of(server), server.getUp(), avoided, remote);
     }
 }

@@ -98,6 +98,49 @@ class OverloadTest {
         assertThreefoldLoadIsCutAndForgotten(100);
     }
 
+    /** No answer then comes in time to show that there is a queue. */
+    private void overloadAfterAStall(int hastyClients) {
+        clients = Stream.generate(cluster::connect).limit(hastyClients).toList();
+        options = options.withTimeout(Duration.ofMillis(100));
+        for (FakeNode node : cluster.nodes("")) {
+            node.workMsPerGet = 200;
+            node.enqueue(loop.nowMs());
+        }
+        limitServers();
+        offer(2 * CAPACITY, 6);
+    }
+
+    @Test
+    void aQueueThatIsLongerThanTheTimeoutFromTheStartIsWorkedOff() {
+        overloadAfterAStall(2);
+        offer(2 * CAPACITY, 1);
+        assertThat(answeredInMs.size()).isGreaterThan(CAPACITY * 9 / 10);
+    }
+
+    @Test
+    void aCrowdWhoseReadsTimeOutLeavesNoBacklog() {
+        overloadAfterAStall(10);
+        offer(CAPACITY / 3, 1);
+        offer(CAPACITY / 3, 1);
+        assertThat(answeredInMs.size()).isGreaterThan(CAPACITY * 3 / 10);
+    }
+
+    @Test
+    void aBriefExcessThatFitsInShortTimeoutsLosesNothing() {
+        options = options.withTimeout(Duration.ofMillis(100));
+        limitServers();
+        offer(CAPACITY / 2, 1);
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (int ms = 0; ms < 300; ms++) {
+            reads.add(read(clients.get(0)));
+            if (ms % 5 == 0) {
+                reads.add(read(clients.get(0)));
+            }
+            cluster.loop.runFor(1);
+        }
+        reads.forEach(cluster::await);
+    }
+
     @Test
     void aBurstOfMoreThanASecondsWorkLosesNothing() {
         limitServers();

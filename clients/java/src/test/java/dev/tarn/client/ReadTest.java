@@ -160,6 +160,32 @@ class ReadTest {
     }
 
     @Test
+    void aWarmingServerIsReadOnlyWhenNoOtherCanAnswerInTime() {
+        setWarming("east-0", true);
+        latencies(50);
+        assertThat(cluster.gets("east-0")).isZero();
+
+        setWarming("east", true);
+        int local = cluster.gets("east");
+        latencies(50);
+        assertThat(cluster.gets("east")).isEqualTo(local);
+
+        ReadOptions hasty = ReadOptions.DEFAULT.withTimeout(Duration.ofMillis(FakeCluster.REMOTE_MS / 2));
+        cluster.await(client.raw("d").getAllAsync(KEYS, hasty));
+
+        setWarming("east", false);
+        assertThat(latencies(50).get(49)).isEqualTo(1);
+    }
+
+    private void setWarming(String servers, boolean warming) {
+        cluster.change(state -> List.copyOf(state.getServersMap().values()).stream()
+                .filter(server -> server.getName().contains(servers))
+                .forEach(server -> state.putServers(
+                        server.getName(), server.toBuilder().setWarming(warming).build())));
+        loop.runFor(1000);
+    }
+
+    @Test
     void aServerThatReturnsToServiceGetsReadsAtOnceHoweverLongItWasDown() {
         FakeNode server = cluster.node("east-0");
         server.failure = ErrorCode.UNAVAILABLE;

@@ -74,6 +74,7 @@ public final class ServerCore implements CallHandler {
     private final Checkpointer checkpointer;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
+    private boolean warming;
     private long lastReadP99Micros;
     private boolean strained;
     private long nextSaveMs = Long.MIN_VALUE;
@@ -138,11 +139,22 @@ public final class ServerCore implements CallHandler {
      */
     public static ServerCore start(
             ClusterConfig cluster, NodeConfig node, Resources resources, Catalog catalog, LongSupplier readP99Micros) {
+        return start(cluster, node, resources, catalog, readP99Micros, CompletableFuture.completedFuture(null));
+    }
+
+    /** @param warm until it completes the server is not ready, and clients avoid it */
+    static ServerCore start(
+            ClusterConfig cluster,
+            NodeConfig node,
+            Resources resources,
+            Catalog catalog,
+            LongSupplier readP99Micros,
+            CompletableFuture<?> warm) {
         ServerDisk disk = ServerDisk.open(Path.of(node.dir()), cluster.id(), node.name());
         disk.limitTo(resources.machine().diskBytes());
         try {
             ServerCore server = new ServerCore(cluster, node, resources, disk, catalog, readP99Micros);
-            resources.loop().execute(server::run);
+            resources.loop().execute(() -> server.run(warm));
             return server;
         } catch (RuntimeException e) {
             disk.close();
@@ -150,7 +162,11 @@ public final class ServerCore implements CallHandler {
         }
     }
 
-    private void run() {
+    private void run(CompletableFuture<?> warm) {
+        warming = !warm.isDone();
+        if (warming) {
+            activity.when(warm, _ -> endWarming(), _ -> endWarming());
+        }
         registerGauges();
         Count.registerAll(resources.meters());
         control.addListener(state -> {
@@ -167,6 +183,11 @@ public final class ServerCore implements CallHandler {
         checkpointer.start();
     }
 
+    private void endWarming() {
+        warming = false;
+        reporter.sendSoon();
+    }
+
     /** From now on, files that don't fit in this memory are read directly. Until then all are mapped. */
     public void keepWithin(MemoryKeeper.Memory memory) {
         resources.loop().execute(new MemoryKeeper(resources, replicas, activity, memory)::start);
@@ -174,7 +195,9 @@ public final class ServerCore implements CallHandler {
 
     private void followControl() {
         replicas.follow(control.freshness());
-        ready = control.state().containsServers(node.name())
+        ready = !warming
+                && control.state().containsServers(node.name())
+                && !control.state().getServersOrThrow(node.name()).getWarming()
                 && reporter.refusal().isEmpty()
                 && replicas.allServing();
     }
@@ -237,7 +260,8 @@ public final class ServerCore implements CallHandler {
                         .setRegion(node.region())
                         .setZone(node.zone())
                         .setAddress(node.address())
-                        .setUp(true))
+                        .setUp(true)
+                        .setWarming(warming))
                 .setControlOffset(control.state().getNextOffset())
                 .setPosition(Lineage.position(control.state()))
                 .setFreeDiskBytes(room.freeBytes())
@@ -264,6 +288,7 @@ public final class ServerCore implements CallHandler {
         gauge(
                 "replicas.out.of.room",
                 () -> held.get().filter(ReplicaReport::getOutOfRoom).count());
+        gauge("warming", () -> lastReport.getServer().getWarming() ? 1 : 0);
         gauge("troubles", () -> lastReport.getTroublesCount());
         gauge(
                 "lag.ms",
@@ -307,7 +332,7 @@ public final class ServerCore implements CallHandler {
         };
     }
 
-    /** Whether the cluster knows this server, and all of its replicas serve. */
+    /** Whether the cluster knows this server to be warm, and all of its replicas serve. */
     public boolean ready() {
         return ready;
     }

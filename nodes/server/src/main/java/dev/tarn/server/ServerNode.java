@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -38,6 +39,8 @@ public final class ServerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
+    private static final boolean REHEARSES = Boolean.getBoolean("tarn.rehearse");
+    private static final boolean WARMS_FIRST = REHEARSES && Boolean.getBoolean("tarn.warm.first");
 
     private final Closer parts;
     private final ServerCore core;
@@ -53,15 +56,20 @@ public final class ServerNode implements RunningNode {
         Catalog catalog = new Catalog();
         ReadService reads = new ReadService(catalog, loop, meters);
         CoreWait delay = new CoreWait(loop, System::nanoTime, reads::p99Micros);
-        core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros);
+        CompletableFuture<Void> warm =
+                WARMS_FIRST ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
+        core = ServerCore.start(cluster, node, resources, catalog, delay::readDelayMicros, warm);
         parts.register(this::closeCore);
         core.keepWithin(Threads.memory(bytesFrom(MEMORY_VARIABLE)));
         Lender lender = ReplySlabs.forCores(Runtime.getRuntime().availableProcessors());
-        if (Boolean.getBoolean("tarn.rehearse")) {
-            Thread.ofPlatform()
-                    .daemon()
-                    .name("tarn-rehearsal")
-                    .start(() -> Rehearsal.run(loop, UUID.randomUUID().toString(), reads, lender));
+        if (REHEARSES) {
+            Thread.ofPlatform().daemon().name("tarn-rehearsal").start(() -> {
+                try {
+                    Rehearsal.run(loop, UUID.randomUUID().toString(), reads, lender, WARMS_FIRST);
+                } finally {
+                    warm.complete(null);
+                }
+            });
         }
         GetService gets = LoneCore.share(reads);
         RpcServer listener = Scheduling.withShortSlices(() -> RpcServer.start(
@@ -103,7 +111,7 @@ public final class ServerNode implements RunningNode {
                 .join();
     }
 
-    /** Whether the cluster knows this server, and all of its replicas serve. */
+    /** Whether the cluster knows this server to be warm, and all of its replicas serve. */
     @Override
     public boolean ready() {
         return core.ready();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.RecordDataset;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.avro.generic.GenericRecord;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +108,23 @@ class ReadFaultsIT {
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
         assertThat(keysRead).isBetween(1.0, 5000.0);
+    }
+
+    @Test
+    void waitingForAReadInAnothersCallbackFailsAtOnce() {
+        create(DatasetSpec.newBuilder().setName("nested"), null);
+        push("nested", 10, 10, 'n');
+        RawDataset nested = client.raw("nested");
+        List<Function<CompletableFuture<?>, Object>> waits = List.of(CompletableFuture::join, TarnClient::await);
+        for (Function<CompletableFuture<?>, Object> wait : waits) {
+            // Paused, so that the callback is chained before the answer comes.
+            servers().forEach(LocalNode::pause);
+            CompletableFuture<?> outer = nested.getAsync(Ints.toByteArray(0), PATIENT)
+                    .thenApply(_ -> wait.apply(nested.getAsync(Ints.toByteArray(1), PATIENT)));
+            servers().forEach(LocalNode::resume);
+            assertThat(outer).failsWithin(PATIENT.timeout()).withThrowableThat().withMessageContaining("thenCompose");
+        }
+        assertThat(nested.get(Ints.toByteArray(1), PATIENT).value()).containsOnly('n');
     }
 
     @Test

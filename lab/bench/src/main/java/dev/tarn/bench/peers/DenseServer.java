@@ -247,13 +247,24 @@ public final class DenseServer {
                 Locale.ROOT, "%,.0f MB went", (before - Meters.sum(server, "tarn_server_disk_used_bytes")) / 1e6);
     }
 
-    /** The reads start as soon as it is ready, on an empty cache and code that is not compiled. */
+    /** The reads start as soon as it is ready, on an empty cache. It can serve sooner, but warms up first. */
     private Step afterCrash(String name, String note) {
         cluster.kill(server);
         Stopwatch watch = Stopwatch.createStarted();
+        cluster.launch(server);
+        String serving =
+                Poll.until(Duration.ofMinutes(5), this::allReplicasServe) ? "Serving after " + watch : "Not serving";
         cluster.awaitReady(List.of(server));
-        String ready = "Ready after " + watch + note;
+        String ready = serving + ", ready after " + watch + note;
         return step(name, USUAL_KEYS_PER_SECOND, 30, () -> ready);
+    }
+
+    private boolean allReplicasServe() {
+        if (server.metrics().isEmpty()) {
+            return false;
+        }
+        double serving = Meters.sum(server, "tarn_server_replicas_serving");
+        return serving > 0 && serving == Meters.sum(server, "tarn_server_replicas ");
     }
 
     private Step peak() {

@@ -50,6 +50,10 @@ final class ReadMeters {
                 false);
     }
 
+    long keysRead() {
+        return (long) keys.count();
+    }
+
     long nanoTime() {
         return clock.monotonicTime();
     }

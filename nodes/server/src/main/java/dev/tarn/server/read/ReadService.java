@@ -74,6 +74,10 @@ public final class ReadService implements GetService {
         return meters.p99Micros();
     }
 
+    long keysRead() {
+        return meters.keysRead();
+    }
+
     @Override
     public void serve(ByteBuf request, Exchange exchange) {
         ReadGroup group = groups.get();

@@ -33,6 +33,8 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +60,6 @@ public final class Rehearsal {
     private static final int KEYS = 600;
     private static final long CUT = 20;
     private static final int[] BATCH_KEYS = {1, 1, 1, 1, 2, 3, 10, 100};
-    private static final int ROUNDS = 120;
     private static final int REQUESTS_PER_ROUND = 100;
     private static final int BURST = 2;
     private static final int ROUNDS_PER_BACKLOG = 10;
@@ -66,7 +67,6 @@ public final class Rehearsal {
     private static final int REQUESTS_PER_BACKLOG = 2000;
 
     private static final long TIMEOUT_MS = 60_000;
-    /** The compiler's time, on a server with one core. */
     private static final Duration PAUSE = Duration.ofMillis(20);
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -74,13 +74,18 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /**
-     * Blocks. It ends early once the real service has traffic, which it would only slow down.
+     * Blocks.
      *
      * @param secret only a caller that knows it gets past the hello
+     * @param avoided whether clients avoid the server meanwhile. If not, it is brief, and ends at the first real read
      */
-    public static void run(Loop loop, String secret, ReadService real, Lender lender) {
+    public static void run(Loop loop, String secret, ReadService real, Lender lender, boolean avoided) {
         try {
-            runWhile(loop, secret, lender, round -> round < ROUNDS && real.p99Micros() == 0);
+            CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+            IntPredicate goesOn = avoided && compiler != null
+                    ? new WarmUp(loop::nowMs, compiler::getTotalCompilationTime, real::keysRead)
+                    : round -> round < WarmUp.FEWEST_ROUNDS && real.keysRead() == 0;
+            runWhile(loop, secret, lender, goesOn);
         } catch (IOException | RuntimeException e) {
             LOG.warn("The first reads will be slow, as they could not be rehearsed", e);
         }
@@ -99,6 +104,7 @@ public final class Rehearsal {
                 MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
             }
             rehearsal.read(
+                    loop,
                     new ReadService(catalogOf(base, stream), loop, Runnable::run, new SimpleMeterRegistry()),
                     secret,
                     lender,
@@ -154,7 +160,7 @@ public final class Rehearsal {
         return catalog;
     }
 
-    private void read(ReadService reads, String secret, Lender lender, IntPredicate goesOn) {
+    private void read(Loop loop, ReadService reads, String secret, Lender lender, IntPredicate goesOn) {
         ClusterConfig own = new ClusterConfig(secret, List.of());
         String host = InetAddress.getLoopbackAddress().getHostAddress();
         RpcServer.Services services = new RpcServer.Services(_ -> new CompletableFuture<>(), reads, _ -> null, lender);
@@ -162,6 +168,7 @@ public final class Rehearsal {
                 NettyTransport caller = new NettyTransport(own, 1)) {
             String address = HostAndPort.fromParts(host, server.port()).toString();
             for (int round = 0; goesOn.test(round); round++) {
+                long startMs = loop.nowMs();
                 if (round % ROUNDS_PER_BACKLOG == 1) {
                     List<CompletableFuture<GetReply>> replies = send(caller, address, REQUESTS_PER_BACKLOG);
                     // Holds up the caller's network thread, so that the replies pile up.
@@ -173,7 +180,8 @@ public final class Rehearsal {
                 for (int sent = 0; sent < REQUESTS_PER_ROUND; sent += BURST) {
                     send(caller, address, 1 + random.nextInt(2 * BURST)).forEach(CompletableFuture::join);
                 }
-                Uninterruptibles.sleepUninterruptibly(PAUSE);
+                // On one core the optimising compiler runs only now.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(loop.nowMs() - startMs));
             }
         }
     }

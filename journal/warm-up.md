@@ -1,0 +1,43 @@
+# Servers that come back
+
+## The problem
+
+`shift-back` once failed 44,856 reads from the moment a region returned. That run's errors weren't kept, so it was repeated with
+each thread's CPU sampled every second. All figures are from one-core servers on a shared machine, at a load of 80 to 200.
+
+- **The rehearsal did little.** It ended at the first real read, after 2 to 3 s, and had kept the core so busy that the optimising
+  compiler never ran. At 16,500 reads a second the core was then full for 9 s, and p99 was 6.9 ms. That run failed no read.
+- **A cold server fails reads.** With no rehearsal and 22,000 a second, 5,689 failed, nearly all in the first second: a third ran
+  out of their 100 ms, and the client refused the rest.
+- **The client could keep that going.** Its window learned only from answers, and behind a queue that is longer than the timeout
+  there are none. In `OverloadTest`, after one stall of 200 ms at twice the capacity, it sent everything and got nothing for as
+  long as the test ran. Whether this made the 44,856 is a guess.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Rehearse before the server joins | Not built. Catching up would come after it, and a cluster that restarts whole would answer nothing meanwhile |
+| Clients raise a new server's share slowly | Not built. Each would need the server's age and the others' load, and the first reads would still run slow code |
+| Send the excess to another region | Not built. It spreads an overload, and a short timeout doesn't allow the trip |
+| **The server says that it is warming, and clients treat it as drained** | One flag in the control state, and a rank that clients already had. It still answers when nobody else can |
+
+The rehearsal now rests for half of the time, and goes on until the compiler has been nearly idle for a second. That took 11 to
+27 s. The last of it gains little, so it stops at 20. Real reads end it only if they keep coming, as then clients have no choice.
+A local cluster's servers share their cores, and keep the short rehearsal, so that it starts as quickly as before.
+
+A read that times out now counts as a jam in the window. The same test then answers 100% of capacity from the third second.
+Ten such clients get only 20%, since the window's curve lets their queue reach 100 ms, but they leave no backlog.
+
+With warm servers, 224 reads were still refused, in a window whose p99 was 31 ms. They had waited a fifth of their 100 ms.
+A read may now wait up to 50 ms if that is at most half of its timeout. Lasting overload is refused after 20 ms, as before.
+
+## What is left
+
+Real traffic still throws some compiled code away: some 15 to 50 times in a server's first 13 s of it. The rehearsal has one
+partition and one stream segment, and no feed.
+
+## Waiting in a callback
+
+A read's timeout runs on the network thread that owns it, so `join()` there could wait for ever. Completing futures on another
+thread would cost every read a wake-up. The client's futures refuse to be waited for on a network thread instead.
