@@ -32,6 +32,9 @@ Ten such clients get only 20%, since the window's curve lets their queue reach 1
 With warm servers, 224 reads were still refused, in a window whose p99 was 31 ms. They had waited a fifth of their 100 ms.
 A read may now wait up to 50 ms if that is at most half of its timeout. Lasting overload is refused after 20 ms, as before.
 
+`shift-back` then passed in its one run, at 21,500 reads a second: no failed read, and a worst p99 of 3.6 ms while a server
+restarted and 3.9 ms once the region was back.
+
 ## What is left
 
 Real traffic still throws some compiled code away: some 15 to 50 times in a server's first 13 s of it. The rehearsal has one
