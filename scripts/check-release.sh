@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Tries the committed tree as its users will, outside the checkout. Needs JAVA_HOME set to a JDK 25, and spark-submit.
+# Spark 4.1 does not start on that JDK, so its conf/spark-env.sh must set JAVA_HOME to a JDK 17 or 21.
 set -euo pipefail
 checkout=$(cd "$(dirname "$0")/.." && pwd)
 work=$(mktemp -d)
