@@ -20,6 +20,11 @@ The server's limit alone was not enough. In `tarn chaos hot-prefix`, 1,718 of ab
 because the refusals made the client throttle the whole dataset. With a limit of its own in the client for each popular prefix,
 3 failed. Both runs were on a machine with a load average of 70 to 100, so their latencies say nothing.
 
+**The server's limit has not been shown to help on real processes.** On machines of 8 cores the scenario's generator takes the whole
+machine: the other dataset's p99 in the second window was 124 and 371 ms with the limit, and 186 to 224 ms without. A leaner trial, with
+three servers on one core and the generators apart, gave 23 and 15 ms with it against 49 and 23 on one machine. On a faster one that core
+answered all 45,000 reads a second either way. Only the simulated test shows the queue held under 10 ms.
+
 The client's first rule was an eighth of recent reads. On 1,500 servers a member with a twentieth already brings 25 times a
 slice's usual load, so the threshold is now under 1%.
 

@@ -128,3 +128,85 @@ region the slowest save took 4.2 s, the slowest read 0.6 s, and the stalest read
 
 When a hundred servers start at once, they starve the rest of the machine. In `region-loss` Kafka then lost its second copy
 for about 20 s, and a fifth of the run's writes were not confirmed; no read failed.
+
+## The history at 3 × 300
+
+[The manual](../docs/performance.md#large-clusters) has the set-up and the verdicts. These are the p99 of all 128 generators' reads
+together, in ms; "Failed" means that over 1% did. The last column is for the slowest region, west included while it was slow.
+
+| From second | | One prefix | 1–20 × 15 KB | From anywhere | Failed reads | Save | Save-to-readable |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 0 | Steady | 32 | 41 | 89 | 0 | 479 | 485 |
+| 10 | | 28 | 35 | 67 | 0 | 457 | 483 |
+| 20 | | 27 | 34 | 56 | 0 | 453 | 485 |
+| 30 | The recorded dataset is pushed | 29 | 37 | 94 | 0 | 451 | 494 |
+| 40 | | 28 | 35 | 57 | 0 | 449 | 485 |
+| 50 | The others' pushes arrive | 32 | 39 | 63 | 0 | 451 | 508 |
+| 60 | | 35 | 45 | 71 | 0 | 440 | 522 |
+| 70 | Served at 71 and 90 | 29 | 36 | 58 | 0 | 432 | 498 |
+| 80 | | 28 | 37 | 71 | 0 | 432 | 545 |
+| 90 | | 26 | 32 | 52 | 0 | 442 | 483 |
+| 100 | | 25 | 32 | 50 | 0 | 434 | 510 |
+| 110 | 20 servers a region pause | 46 | 67 | 231 | 0 | 440 | 457 |
+| 120 | | 27 | 33 | 60 | 0 | 432 | 518 |
+| 130 | They wake | 41 | 64 | 256 | 0 | 459 | 461 |
+| 140 | | 24 | 29 | 49 | 0 | 444 | 500 |
+| 150 | West is drained | 36 | 47 | 116 | 0 | 440 | 483 |
+| 160 | Three machines die in each other region | 1,012 | 1,688 | Failed | 25,406 | 451 | 754 |
+| 170 | | 827 | 1,458 | Failed | 33,316 | 436 | 467 |
+| 180 | | 778 | 1,524 | Failed | 33,768 | 440 | 487 |
+| 190 | Rebuilds | 860 | 2,441 | Failed | 57,011 | 446 | 1,163 |
+| 200 | | 490 | 848 | Failed | 18,002 | 444 | 614 |
+| 210 | | 48 | 150 | 967 | 220 | 428 | 446 |
+| 220 | | 35 | 45 | 108 | 0 | 449 | 479 |
+| 230 | | 35 | 45 | 107 | 0 | 446 | 446 |
+| 240 | | 36 | 49 | 104 | 0 | 453 | 444 |
+| 250 | West serves again | 26 | 32 | 53 | 0 | 436 | 483 |
+| 260 | | 24 | 30 | 44 | 0 | 438 | 506 |
+| 270 | 400 ms to west | 25 | 31 | 54 | 0 | 4,358 | 8,225 |
+| 280 | | 2,114 | 57 | 494 | 303 | 243 | 7,438 |
+| 290 | | 864 | 37 | 121 | 0 | 215 | 5,767 |
+| 300 | | 1,630 | 41 | 161 | 0 | 215 | 6,914 |
+| 310 | West and a zone of each other region are lost | 582 | 889 | 2,056 | 828 | 226 | 4,719 |
+| 320 | | 700 | 1,499 | Failed | 25,858 | 216 | 453 |
+| 330 | | 512 | 983 | Failed | 10,018 | 201 | 496 |
+| 340 | | 647 | 1,606 | Failed | 39,482 | 197 | 444 |
+| 350 | | 664 | 1,466 | Failed | 44,073 | 199 | 500 |
+| 360 | The zone restarts | 639 | 1,368 | Failed | 39,013 | 209 | 477 |
+| 370 | | 463 | 1,081 | Failed | 8,159 | 264 | 5,079 |
+| 380 | | 451 | 979 | Failed | 3,715 | 217 | 516 |
+| 390 | | 118 | 160 | 257 | 0 | 205 | 498 |
+
+From 280 to 310 west's servers lagged by over 5 s, so its clients could turn to regions 400 ms away; that is the likely cause of
+those tails. The recorded dataset's slowest save, 6.1 s, was in the first window, and was not explained.
+
+### What the rehearsal changed
+
+The same scripts ran at 3 × 30, with batches of 10 keys so that a key cost as many messages. Every promise was kept, none of
+5.5 million reads failed, and p99 was 7 to 26 ms.
+
+| Finding | Change |
+|---|---|
+| With a fifth of the keys at 15 KB, the bare echo collapsed at 1.5 times the load | Equal numbers of requests for the three datasets |
+| One machine of 8 cores took in 150 MB/s but not 300, and was over 80% idle at both | Many generators of 3 cores in place of few of 8 |
+| The echo's median was 3 ms, so a hedge after 2.5 ms doubled much of its traffic | The floor is the best of 3 ms, 6 ms and no hedging |
+
+**A wrong guess:** that equal messages for each machine make a fair rehearsal. At 3 × 300 the floor was two to four times that of the
+better machines at 3 × 30. A request waits for the slowest of 63 parts and not of 7, and each machine has ten times the connections.
+
+### Why the echo of 0.1.0 was slow
+
+At 3 × 200 Tarn's own echo had a p99 of 42 to 56 ms, where one in C had taken 11 ms on 128 machines. The suspects were Java and the
+lack of hedging. But here the C echo, on 254 machines, took 26 ms without hedging, 43 and 70 ms with it, and 175 to 306 ms at
+1.5 times the load. So the network alone gives such figures once hundreds of machines are busy, and near its limit hedges
+make them worse. The two echoes were not run side by side.
+
+### What it showed about Tarn
+
+**A dead machine's load lands on two others.** The planner forms slices from servers of equal rank in each zone, so the ten servers
+of one machine share all their slices with the same two machines. A tenth of the servers dying therefore did to those machines what
+the loss of a whole zone does, and reads failed from second 160 until the rebuilds had spread the load. Drawing a machine's slices
+from many machines would have added 5% to each, and not 50%. That is not built. The two servers of a slice are also the only sources
+of a rebuild in their region.
+
+**Past the network's limit, goodput fell by up to a quarter**, and the median read from anywhere took 0.3 to 6 s.
