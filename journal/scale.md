@@ -203,7 +203,8 @@ make them worse. The two echoes were not run side by side.
 
 ### What it showed about Tarn
 
-**A dead machine's load lands on two others.** The planner forms slices from servers of equal rank in each zone, so the ten servers
+**A dead machine's load lands on two others.** This follows from the planner and fits the windows; each machine's load was not
+recorded. The planner forms slices from servers of equal rank in each zone, so the ten servers
 of one machine share all their slices with the same two machines. A tenth of the servers dying therefore did to those machines what
 the loss of a whole zone does, and reads failed from second 160 until the rebuilds had spread the load. Drawing a machine's slices
 from many machines would have added 5% to each, and not 50%. That is not built. The two servers of a slice are also the only sources
