@@ -49,3 +49,13 @@ page cache. Their frames chain by offset, so a reused file's stale frames would 
 |---|--:|--:|--:|--:|--:|--:|
 | Get | 4,111 | 8,751 | 7,475 | 12,727 | 7,783 | 12,455 |
 | Get one field | 1,596 | 5,599 | 1,712 | 4,903 | 1,990 | 5,767 |
+
+## An add that counted twice
+
+`tarn chaos merges` broke Written in two of six runs. After all servers were wiped and the dataset was rolled back, one counter read
+one too high. Each time its last add lay just before the cut, so the add's repeat had followed it.
+
+A push keeps one id window of the log before its cut, but only for a dataset that is known to take ids. The client's write queue sent
+a batch at once whenever the stream was open, and so never announced the first id of a dataset that had already taken plain writes.
+The log was trimmed up to the cut, and a rebuilt replica saw the repeat alone. Trying it by hand didn't show the fault, as there the very
+first write had an id. The control state of a running scenario did. The queue now asks the same question as the slower path.

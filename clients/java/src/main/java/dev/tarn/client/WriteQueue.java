@@ -54,6 +54,9 @@ final class WriteQueue {
         @Nullable
         EncodedWrites encoded();
 
+        /** Whether it is encoded, and its dataset is open for all that it holds. If not, it must be prepared. */
+        boolean isReady();
+
         /** Called once, when a batch that had to wait is first in its lane. */
         CompletableFuture<EncodedWrites> prepare();
 
@@ -130,13 +133,14 @@ final class WriteQueue {
             return batch.send(writes, index -> {});
         }
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
+        boolean ready = batch.isReady();
         Lane lane;
         synchronized (this) {
             if (lifetime.closed()) {
                 return completedFuture(WriteResult.refused(Lifetime.closedError()));
             }
             lane = lanes.computeIfAbsent(dataset, Lane::new);
-            if (writes == null || !writes.dataset.getStreamed()) {
+            if (writes == null || !ready) {
                 return enqueue(lane, batch, bytes);
             }
             boolean fits = fits(lane, writes);

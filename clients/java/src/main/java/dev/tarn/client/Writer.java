@@ -245,6 +245,11 @@ final class Writer {
         }
 
         @Override
+        public boolean isReady() {
+            return encoded != null && isOpenFor(encoded, encoded.dataset);
+        }
+
+        @Override
         public CompletableFuture<EncodedWrites> prepare() {
             return Writer.this.prepare(request, encoded, synced, deadlineMs);
         }

@@ -202,6 +202,11 @@ class WriteOverloadTest {
                 record -> record);
         WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
             @Override
+            public boolean isReady() {
+                return true;
+            }
+
+            @Override
             public EncodedWrites encoded() {
                 return writes;
             }

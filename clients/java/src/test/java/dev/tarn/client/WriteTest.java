@@ -136,6 +136,20 @@ class WriteTest {
         cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
     }
 
+    /** Else a push would have the log trimmed up to its cut, and a rebuild would count a repeat just after that. */
+    @Test
+    void theFirstIdIsAnnouncedThoughTheStreamIsOpen() {
+        cluster.change(state -> state.setLogId(1));
+        cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
+        loop.runFor(10);
+        cluster.await(bytes.writeAsync(List.of(PUT.withId("a")))).requireSaved();
+        loop.runFor(10);
+        cluster.await(bytes.writeAsync(List.of(PUT.withId("b")))).requireSaved();
+        assertThat(cluster.commands)
+                .extracting(Command::getActionCase)
+                .containsExactly(Command.ActionCase.OPEN_STREAM, Command.ActionCase.TAKE_IDS);
+    }
+
     @Test
     void aSessionReadsItsOwnWrites() {
         Session session = new Session();
