@@ -139,7 +139,7 @@ class WriteTest {
     /** Else a push would have the log trimmed up to its cut, and a rebuild would count a repeat just after that. */
     @Test
     void theFirstIdIsAnnouncedThoughTheStreamIsOpen() {
-        cluster.change(state -> state.setLogId(1));
+        cluster.change(state -> state.setLogId(1).setFoundedOffset(state.getNextOffset()));
         cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
         loop.runFor(10);
         cluster.await(bytes.writeAsync(List.of(PUT.withId("a")))).requireSaved();
