@@ -52,7 +52,7 @@ page cache. Their frames chain by offset, so a reused file's stale frames would 
 
 ## An add that counted twice
 
-`tarn chaos merges` broke Written in three of six runs. After all servers were wiped and the dataset was rolled back, one counter read
+`tarn chaos merges` broke Written in four of seven runs. After all servers were wiped and the dataset was rolled back, one counter read
 one too high. Each time its last add lay just before the cut, so the add's repeat had followed it.
 
 A push keeps one id window of the log before its cut, but only for a dataset that is known to take ids. The client's write queue sent
