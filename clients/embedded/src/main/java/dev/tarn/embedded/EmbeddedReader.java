@@ -21,8 +21,6 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -111,7 +109,7 @@ public final class EmbeddedReader implements AutoCloseable {
         try {
             return new EmbeddedReader(client, options, network, parts);
         } catch (RuntimeException e) {
-            close(parts);
+            Threads.close(parts);
             throw e;
         }
     }
@@ -223,14 +221,6 @@ public final class EmbeddedReader implements AutoCloseable {
     /** Its files stay for the next start. Its handles go on reading, from the servers. */
     @Override
     public void close() {
-        close(parts);
-    }
-
-    private static void close(Closer parts) {
-        try {
-            parts.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Threads.close(parts);
     }
 }

@@ -34,6 +34,7 @@ final class EncodedWrites {
     /** The writes stay in memory as they came, so they count at that size. */
     private final int[] plainBytes;
 
+    private final boolean hasIds;
     private final DatasetCodec codec;
     private final Map<Integer, Long> fingerprints = new HashMap<>();
 
@@ -48,7 +49,9 @@ final class EncodedWrites {
         KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
         long bytes = 0;
         int index = 0;
+        boolean anyId = false;
         for (Write write : writes) {
+            anyId |= !write.record().getIdBytes().isEmpty();
             byte[] key = write.record().getKey().toByteArray();
             Limits.checkKey(key);
             partitions[index] = placement.partition(key);
@@ -58,6 +61,7 @@ final class EncodedWrites {
             bytes += key.length + StreamRecords.valueBytes(write.record());
             Limits.check("The size in bytes of a request's writes", bytes, Limits.REQUEST_BYTES);
         }
+        hasIds = anyId;
     }
 
     /** What a write counts for in a queue. */
@@ -71,7 +75,7 @@ final class EncodedWrites {
 
     /** Whether any has an id. */
     boolean hasIds() {
-        return writes.stream().anyMatch(write -> !write.record().getIdBytes().isEmpty());
+        return hasIds;
     }
 
     /** Whether a server of the first format would skip any. */

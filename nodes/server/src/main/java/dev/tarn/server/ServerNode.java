@@ -18,8 +18,6 @@ import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.send.ReplySlabs;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +80,7 @@ public final class ServerNode implements RunningNode {
         try {
             return new ServerNode(cluster, node, meters, parts);
         } catch (RuntimeException e) {
-            close(parts);
+            Threads.close(parts);
             throw e;
         }
     }
@@ -119,14 +117,6 @@ public final class ServerNode implements RunningNode {
 
     @Override
     public void close() {
-        close(parts);
-    }
-
-    private static void close(Closer parts) {
-        try {
-            parts.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Threads.close(parts);
     }
 }

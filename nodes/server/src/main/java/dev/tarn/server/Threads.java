@@ -14,6 +14,8 @@ import dev.tarn.server.work.ClockWitness;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.Optional;
@@ -59,6 +61,14 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
     /** What files may take of the same memory. */
     public static MemoryKeeper.Memory memory(Optional<Long> limit) {
         return new MachineMemory(memoryBytes(limit));
+    }
+
+    public static void close(Closer parts) {
+        try {
+            parts.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static long memoryBytes(Optional<Long> limit) {
