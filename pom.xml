@@ -40,6 +40,7 @@
     <module>tools/local</module>
     <module>tools/cli</module>
 
+    <module>lab/known-bugs</module>
     <module>lab/memory-log</module>
     <module>lab/fixtures</module>
     <module>lab/log-faults</module>
@@ -291,6 +292,21 @@
   </build>
 
   <profiles>
+    <!-- A profile, because known-bugs inherits from this file too and can't depend on itself. -->
+    <profile>
+      <id>has-tests</id>
+      <activation>
+        <file><exists>${basedir}/src/test</exists></file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.tarn</groupId>
+          <artifactId>tarn-known-bugs</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <profile>
       <id>lint</id>
       <properties>

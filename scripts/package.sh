@@ -27,7 +27,7 @@ find "dist/$name"/{docs,examples} -name '*.md' \
 mvn --quiet --batch-mode --projects clients/java,clients/reader,clients/embedded,clients/push,clients/spark \
   --also-make -Dmaven.test.skip -Dmaven.install.skip \
   "-DaltDeploymentRepository=release::file:$PWD/dist/maven" source:jar-no-fork deploy
-rm -r dist/maven/dev/tarn/tarn-{local,memory-log,testing}
+rm -r dist/maven/dev/tarn/tarn-{known-bugs,local,memory-log,testing}
 
 mkdir "dist/$name/spark"
 cp "clients/spark/target/tarn-spark-$version" "dist/$name/spark"
