@@ -147,6 +147,8 @@ final class Commands {
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
         }
+        // Finding the cut may already make the push's topic.
+        States.checkNewId(log.state(), begin.getPushId());
         CompletableFuture<Void> fits = admin.disks()
                 .thenAccept(disks -> LogSpace.checkPush(
                         disks, begin.getExpectedBytes(), dataset.getSpec().getPartitions()));

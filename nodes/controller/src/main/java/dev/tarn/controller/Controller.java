@@ -201,6 +201,11 @@ public final class Controller implements CallHandler, AutoCloseable {
                     ErrorCode.INVALID, node.name() + " takes reports from the servers of " + node.region() + " only");
         }
         log.feed().checkLineage(report.getPosition());
+        if (state().getRaisedFormat() > report.getPosition().getKnownFormat()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The cluster is in format " + States.format(state()) + ". Upgrade " + server.getName());
+        }
         if (States.upgraded(state())) {
             States.refusal(state(), node.region(), server.getName()).ifPresent(reason -> {
                 throw new TarnException(ErrorCode.CONFLICT, reason);

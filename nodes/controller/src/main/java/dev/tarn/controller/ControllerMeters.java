@@ -27,7 +27,7 @@ record ControllerMeters(Controller controller, String region, MeterRegistry mete
         // Prometheus sees no increase in a counter that first appears at 1.
         commands(meters, null);
         repairs(meters);
-        gauge("format", () -> States.upgraded(controller.state()) ? 2 : 1);
+        gauge("format", () -> States.format(controller.state()));
         gauge("log.lost", () -> controller.logLost().isPresent() ? 1 : 0);
         gauge("topics.stray", () -> controller.topics().stray());
         gauge("topics.moving", () -> controller.topics().moving());

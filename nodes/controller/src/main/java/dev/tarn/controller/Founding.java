@@ -51,19 +51,22 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
                 })
                 .thenCompose(_ -> admin.create(Topic.CONTROL, 1))
                 .thenApply(Topic.CONTROL::withIdentity)
-                .thenCompose(topic -> log.append(topic, 0, record(topic)).thenApply(_ -> topic));
+                .thenCompose(topic ->
+                        log.append(topic, 0, record(topic, ControlFold.FORMAT)).thenApply(_ -> topic));
     }
 
     /** Gives an identity to a log that began in format 1. */
     CompletableFuture<Long> adopt(Topic topic) {
-        return admin.checkMembers(members).thenCompose(_ -> log.append(topic, 0, record(topic)));
+        return admin.checkMembers(members).thenCompose(_ -> log.append(topic, 0, record(topic, 2)));
     }
 
-    private byte[] record(Topic topic) {
-        return ControlFold.record(Found.newBuilder()
-                        .setLogId(topic.identity())
-                        .setMembers(members)
-                        .build())
+    private byte[] record(Topic topic, int format) {
+        return ControlFold.record(
+                        Found.newBuilder()
+                                .setLogId(topic.identity())
+                                .setMembers(members)
+                                .build(),
+                        format)
                 .toByteArray();
     }
 

@@ -112,14 +112,17 @@ final class Janitor {
     }
 
     private void sweep(Topic topic, @Nullable Dataset dataset, Set<Long> retired) {
-        if (retired.contains(topic.datasetId()) || retired.contains(topic.pushId())) {
+        boolean batch = topic.kind() == Topic.Kind.BATCH;
+        long id = batch ? topic.pushId() : topic.datasetId();
+        // No dataset or push can have the id 0, so it needs no retiring.
+        if (id == 0 || retired.contains(id) || retired.contains(topic.datasetId())) {
             delete(topic);
         } else if (dataset == null) {
-            retireIfAbandoned(topic, topic.kind() == Topic.Kind.BATCH ? topic.pushId() : topic.datasetId());
-        } else if (topic.kind() == Topic.Kind.BATCH) {
+            retireIfAbandoned(topic, id);
+        } else if (batch) {
             Optional<Push> push = States.push(dataset, topic.pushId());
             if (push.isEmpty()) {
-                retireIfAbandoned(topic, topic.pushId());
+                retireIfAbandoned(topic, id);
             } else if (!States.neededPushes(dataset).contains(push.get())) {
                 delete(topic);
             }

@@ -8,6 +8,7 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.UpgradeVote;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,13 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cluster from format 1 to format 2. Each region's controller votes once all of its servers know format 2, and
- * names the members that its file gives. When all regions vote alike, the log gets its identity and those members.
+ * Takes a cluster to the newest format. Each region's controller votes once all of its servers know that format, and
+ * names the members that its file gives. When all regions vote alike, a log in format 1 gets its identity and those
+ * members, which is format 2. From there the votes alone take it on.
  */
 final class Upgrade {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
 
-    /** A server that is down for longer holds nothing up. If it returns unchanged, its state is never current. */
+    /** A server that is down for longer holds nothing up. If it returns unchanged, it is turned away. */
     private static final long PATIENCE_MS = 30_000;
 
     /** Time for servers that the state doesn't list yet to report. */
@@ -44,11 +46,11 @@ final class Upgrade {
     }
 
     void take(ServerReport report, long nowMs) {
-        if (States.upgraded(log.state())) {
+        if (done()) {
             return;
         }
         String name = report.getServer().getName();
-        if (report.hasPosition()) {
+        if (report.getPosition().getKnownFormat() >= ControlFold.FORMAT) {
             newServers.add(name);
             oldServersHeardMs.remove(name);
         } else {
@@ -59,9 +61,16 @@ final class Upgrade {
 
     void vote(RegionProgress.Builder progress, long nowMs) {
         progress.clearUpgrade();
-        if (!States.upgraded(log.state()) && allServersAreNew(nowMs)) {
-            progress.setUpgrade(UpgradeVote.newBuilder().setTerm(term.number()).setMembers(log.membersInFile()));
+        if (!done() && allServersAreNew(nowMs)) {
+            progress.setUpgrade(UpgradeVote.newBuilder()
+                    .setTerm(term.number())
+                    .setMembers(log.membersInFile())
+                    .setFormat(ControlFold.FORMAT));
         }
+    }
+
+    private boolean done() {
+        return States.inFormat(log.state(), ControlFold.FORMAT);
     }
 
     private boolean allServersAreNew(long nowMs) {
@@ -74,7 +83,16 @@ final class Upgrade {
 
     void tick() {
         ClusterState state = log.state();
-        if (States.upgraded(state) || !everyRegionVotes(state)) {
+        if (done() || !everyRegionVotes(state)) {
+            return;
+        }
+        if (States.upgraded(state)) {
+            term.once(
+                    "upgrade",
+                    () -> log.append(ControlFold.RAISE_FORMAT)
+                            .thenRun(() -> LOG.info(
+                                    "Every controller and server knows format {}, so the cluster has gone on to it",
+                                    ControlFold.FORMAT)));
             return;
         }
         Optional<String> disagreement = disagreement(state);
@@ -85,19 +103,19 @@ final class Upgrade {
         term.once(
                 "upgrade",
                 () -> log.adopt().whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        LOG.info("Every controller and server knows format 2, so the cluster has gone on to it");
-                    } else {
+                    if (failure != null) {
                         report(TarnException.from(failure).getMessage());
                     }
                 }));
     }
 
-    /** The state may still name a region that was taken out of the file. */
+    /** In format 1 the state may still name a region that was taken out of the file. */
     private boolean everyRegionVotes(ClusterState state) {
-        return log.membersInFile().getServingRegionsList().stream()
+        Members members = States.upgraded(state) ? state.getMembers() : log.membersInFile();
+        return members.getServingRegionsList().stream()
                 .map(name -> state.getRegionsOrDefault(name, Region.getDefaultInstance()))
                 .allMatch(region -> region.getTerm() > 0
+                        && region.getProgress().getUpgrade().getFormat() >= ControlFold.FORMAT
                         && region.getProgress().getUpgrade().getTerm() == region.getTerm());
     }
 

@@ -70,6 +70,9 @@ final class FakeCluster implements Transport {
     /** Servers that report as those do that know only format 1. */
     final Set<String> oldServers = new HashSet<>();
 
+    /** Those that know up to format 2. */
+    final Set<String> formatTwoServers = new HashSet<>();
+
     /** What a controller finds noted when it starts. */
     LogPosition lastSeen = LogPosition.getDefaultInstance();
 
@@ -109,6 +112,9 @@ final class FakeCluster implements Transport {
             state.getDatasetsMap().values().forEach(dataset -> addReplicas(dataset, report));
             if (!oldServers.contains(node.name())) {
                 report.setPosition(Lineage.position(state));
+            }
+            if (formatTwoServers.contains(node.name())) {
+                report.getPositionBuilder().clearKnownFormat();
             }
             if (failure != null) {
                 report.addFailedPushes(failure);

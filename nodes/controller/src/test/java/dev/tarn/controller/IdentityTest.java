@@ -12,13 +12,17 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Found;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.LogPosition;
+import dev.tarn.proto.Members;
 import dev.tarn.proto.Quota;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
 import java.io.IOException;
@@ -122,6 +126,43 @@ class IdentityTest {
         assertThat(update.getRecordsList()).isEmpty();
         assertThat(update.hasFreshMs()).isFalse();
         assertThat(ClusterState.parseFrom(update.getSnapshot()).getFormat()).isOne();
+    }
+
+    @Test
+    void aLogInFormatTwoGoesOnOnceEveryServerKnowsFormatThree() throws IOException {
+        FakeCluster cluster = new FakeCluster(before -> {
+            before.formatTwoServers.add("west-s3");
+            Found found = Found.newBuilder()
+                    .setLogId(before.join(before.admin.create(Topic.CONTROL, 1)))
+                    .setMembers(Members.newBuilder().addAllServingRegions(List.of("central", "east", "west")))
+                    .build();
+            before.join(before.admin.append(
+                    Topic.CONTROL, 0, ControlFold.record(found, 2).toByteArray()));
+        });
+        cluster.loop.runFor(60_000);
+        assertThat(States.format(cluster.state())).isEqualTo(2);
+        assertThat(Snapshots.records(cluster.state())).allMatch(part -> part.getFormat() == 2);
+        LogPosition old =
+                Lineage.position(cluster.state()).toBuilder().clearKnownFormat().build();
+
+        cluster.formatTwoServers.clear();
+        cluster.loop.runUntil(
+                5_000,
+                () -> States.inFormat(cluster.servers.get("east-s0").follower.state(), 3));
+        Call oldPoll = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder()
+                        .setNextOffset(old.getNextOffset())
+                        .setPosition(old))
+                .build();
+        StateUpdate update =
+                cluster.join(cluster.call("east-c0:1", oldPoll, 1_000)).getStateUpdate();
+        assertThat(update.getRecordsList()).isEmpty();
+        assertThat(update.hasFreshMs()).isTrue();
+        assertThat(States.format(ClusterState.parseFrom(update.getSnapshot()))).isEqualTo(3);
+
+        cluster.formatTwoServers.add("west-s3");
+        cluster.loop.runUntil(
+                30_000, () -> !cluster.state().getServersOrThrow("west-s3").getUp());
     }
 
     @Test

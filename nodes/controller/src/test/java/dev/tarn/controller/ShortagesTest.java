@@ -17,6 +17,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import java.util.List;
@@ -115,6 +116,7 @@ class ShortagesTest {
         Call second = Call.newBuilder()
                 .setReport(ServerReport.newBuilder()
                         .setServer(cluster.state().getServersOrThrow("east-s0"))
+                        .setPosition(Lineage.position(cluster.state()))
                         .setProcessId(2))
                 .build();
         assertThatThrownBy(() -> cluster.join(cluster.call("east-c0:1", second, 1_000)))

@@ -7,14 +7,15 @@ import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.Found;
+import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.Formats;
 import dev.tarn.protocol.TarnException;
 import org.jspecify.annotations.Nullable;
 
 /** The control state as a pure function of the control log. Every node runs it, and all get the same result. */
 public final class ControlFold {
-    /** The newest format of control records. Only {@link Found} and the snapshots after it are marked so. */
-    public static final int FORMAT = 2;
+    /** The newest format of control records. Only the record that starts a format, and later snapshots, bear it. */
+    public static final int FORMAT = 3;
 
     /** Of all other records, and of the state, which an older release can route by though it can't fold it. */
     private static final int FIRST_FORMAT = 1;
@@ -26,6 +27,12 @@ public final class ControlFold {
     /** A record that changes nothing. */
     public static final ControlRecord NO_CHANGE =
             ControlRecord.newBuilder().setFormat(FIRST_FORMAT).build();
+
+    /** Takes a cluster that has an identity to the newest format. */
+    public static final ControlRecord RAISE_FORMAT = ControlRecord.newBuilder()
+            .setFormat(FORMAT)
+            .setRaiseFormat(Nothing.getDefaultInstance())
+            .build();
 
     /**
      * What a record did.
@@ -54,7 +61,13 @@ public final class ControlFold {
                 case COMMAND -> command(next, offset, record.getCommand());
                 case DECISION -> decision(next, offset, record.getDecision());
                 case CLAIM_REGION -> RegionRules.claim(next, offset, record.getClaimRegion());
-                case FOUND -> MemberRules.found(next, offset, record.getFound());
+                case FOUND -> {
+                    if (!States.upgraded(state)) {
+                        MemberRules.found(next, offset, record.getFound());
+                        raise(next, record.getFormat());
+                    }
+                }
+                case RAISE_FORMAT -> raise(next, record.getFormat());
                 case SNAPSHOT, SNAPSHOT_PART, CHANGE_NOT_SET -> {}
             }
         } catch (RuntimeException rejection) {
@@ -81,7 +94,17 @@ public final class ControlFold {
     }
 
     public static ControlRecord record(Found found) {
-        return ControlRecord.newBuilder().setFormat(FORMAT).setFound(found).build();
+        return record(found, FORMAT);
+    }
+
+    public static ControlRecord record(Found found, int format) {
+        return ControlRecord.newBuilder().setFormat(format).setFound(found).build();
+    }
+
+    private static void raise(ClusterState.Builder state, int format) {
+        if (States.upgraded(state) && format > States.format(state)) {
+            state.setRaisedFormat(format);
+        }
     }
 
     /** Refuses a state that a newer release wrote. */
@@ -149,7 +172,11 @@ public final class ControlFold {
 
     private static boolean notable(ClusterState before, ClusterState after, ControlRecord record) {
         if (!record.getDecision().hasHeartbeat()) {
-            return record.hasCommand() || record.hasDecision() || record.hasClaimRegion() || record.hasFound();
+            return record.hasCommand()
+                    || record.hasDecision()
+                    || record.hasClaimRegion()
+                    || record.hasFound()
+                    || record.hasRaiseFormat();
         }
         Decision decision = record.getDecision();
         return !before.getRegionsOrThrow(decision.getRegion()).getProgress().equals(decision.getHeartbeat())

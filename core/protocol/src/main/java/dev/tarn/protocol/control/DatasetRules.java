@@ -1,6 +1,7 @@
 package dev.tarn.protocol.control;
 
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
@@ -103,7 +104,8 @@ final class DatasetRules {
     }
 
     static void delete(ClusterState.Builder state, Command command) {
-        if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
+        boolean byName = command.getDatasetId() == 0 && States.inFormat(state, 3);
+        if (byName || !state.getRetiredIdsList().contains(command.getDatasetId())) {
             retire(
                     state,
                     States.requireDataset(state, command.getDataset(), command.getDatasetId())
@@ -179,7 +181,7 @@ final class DatasetRules {
         retire(state, id);
     }
 
-    static void checkNewId(ClusterState.Builder state, long id) {
+    static void checkNewId(ClusterStateOrBuilder state, long id) {
         if (id == 0) {
             throw Rejections.invalid("A new dataset or push needs a random id other than 0");
         }
@@ -188,7 +190,7 @@ final class DatasetRules {
         }
     }
 
-    private static boolean inUse(ClusterState.Builder state, long id) {
+    private static boolean inUse(ClusterStateOrBuilder state, long id) {
         return state.getDatasetsMap().values().stream()
                 .anyMatch(dataset ->
                         dataset.getId() == id || States.push(dataset, id).isPresent());

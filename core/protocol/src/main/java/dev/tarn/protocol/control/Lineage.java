@@ -19,6 +19,7 @@ public final class Lineage {
 
     public static LogPosition position(ClusterStateOrBuilder state) {
         LogPosition.Builder position = LogPosition.newBuilder()
+                .setKnownFormat(ControlFold.FORMAT)
                 .setLogId(state.getLogId())
                 .setFoundedOffset(state.getFoundedOffset())
                 .setNextOffset(state.getNextOffset());

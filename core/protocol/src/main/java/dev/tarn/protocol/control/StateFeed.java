@@ -293,12 +293,19 @@ public final class StateFeed {
             if (freshness.known()) {
                 update.setFreshMs(freshness.relativeTo(arrivedMs));
             }
-            if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
-                Snapshot snapshot = snapshot(tailStart);
-                update.setSnapshot(snapshot.bytes());
-                from = snapshot.nextOffset();
+            if (state.getRaisedFormat() > sync.getPosition().getKnownFormat()) {
+                // It would fold the records by older rules.
+                if (from < notableOffset) {
+                    update.setSnapshot(snapshot(notableOffset).bytes());
+                }
+            } else {
+                if (from < tailStart || (from == 0 && state.getNextOffset() > 0)) {
+                    Snapshot snapshot = snapshot(tailStart);
+                    update.setSnapshot(snapshot.bytes());
+                    from = snapshot.nextOffset();
+                }
+                update.addAllRecords(recordsFrom(from));
             }
-            update.addAllRecords(recordsFrom(from));
         }
         Reply reply = Reply.newBuilder().setStateUpdate(update).build();
         if (reply.getSerializedSize() > LARGE_BYTES) {

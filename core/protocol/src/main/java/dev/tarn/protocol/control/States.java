@@ -49,9 +49,29 @@ public final class States {
 
     /** Throws CONFLICT, with {@code what} as the message's subject, unless the cluster is {@link #upgraded}. */
     public static void requireUpgraded(ClusterStateOrBuilder state, String what) {
-        if (!upgraded(state)) {
+        requireFormat(state, 2, what);
+    }
+
+    /** The control format that the cluster has gone on to. */
+    public static int format(ClusterStateOrBuilder state) {
+        return upgraded(state) ? Math.max(2, state.getRaisedFormat()) : 1;
+    }
+
+    /** The gate for a rule that nodes which know only an earlier format would fold otherwise. */
+    public static boolean inFormat(ClusterStateOrBuilder state, int format) {
+        return format(state) >= format;
+    }
+
+    /** As {@link #requireUpgraded}, for any format. */
+    public static void requireFormat(ClusterStateOrBuilder state, int format, String what) {
+        if (!inFormat(state, format)) {
             throw Rejections.conflict(what + " needs every controller and server to run this release");
         }
+    }
+
+    /** Refuses an id that no new dataset or push could take. */
+    public static void checkNewId(ClusterStateOrBuilder state, long id) {
+        DatasetRules.checkNewId(state, id);
     }
 
     /** Whether the server was removed for good, and has not been restored. */

@@ -11,6 +11,7 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
@@ -112,6 +113,7 @@ final class LightServer implements CallHandler {
                         .setAddress(node.address())
                         .setUp(true))
                 .setControlOffset(reportedOffset)
+                .setPosition(Lineage.position(held.state()))
                 .setFreeDiskBytes(FREE_DISK_BYTES)
                 .addAllReplicas(held.serving().get(node.name()));
         addCopies(held.joining().get(node.name()), report);
