@@ -60,6 +60,8 @@ final class FakeCluster implements Transport {
     final List<Command> commands = new ArrayList<>();
     /** How far each stream moves between a report of its position and a call for its digest. */
     long writeRate;
+    /** While it is set, the nodes answer from a control state that grows old. */
+    boolean cutOff;
 
     private final Map<String, FakeNode> byAddress = new LinkedHashMap<>();
     private final List<NodeConfig> configs = new ArrayList<>();
@@ -89,7 +91,7 @@ final class FakeCluster implements Transport {
             }
         }
         putDataset(1, DatasetSpec.newBuilder().setName("d"));
-        loop.repeat(100, () -> feed.freshness().advanceTo(loop.nowMs()));
+        loop.repeat(100, () -> feed.freshness().advanceTo(cutOff ? 0 : loop.nowMs()));
     }
 
     <T> T await(CompletableFuture<T> future) {
@@ -213,7 +215,10 @@ final class FakeCluster implements Transport {
     private Reply fold(Command command) {
         commands.add(command);
         if (command.hasAddSchema()) {
-            changeDataset(command.getDataset(), dataset -> dataset.addSchemas(command.getAddSchema()));
+            String schema = command.getAddSchema();
+            changeDataset(
+                    command.getDataset(),
+                    dataset -> dataset.getSchemasList().contains(schema) ? dataset : dataset.addSchemas(schema));
         } else {
             TarnException rejection = feed.append(feed.state().getNextOffset(), ControlFold.record(command))
                     .rejection();

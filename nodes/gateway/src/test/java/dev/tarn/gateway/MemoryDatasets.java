@@ -27,10 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
 final class MemoryDatasets implements Datasets, Catalog {
@@ -43,9 +45,12 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     volatile ErrorCode failure;
+    /** Asked once for each batch-get. */
+    volatile LongSupplier version = () -> 2;
+
     volatile Overview overview = LargeCluster.overview(1);
 
-    private final Map<String, Dataset> datasets = Map.of(
+    private final Map<String, Dataset> datasets = new ConcurrentHashMap<>(Map.of(
             "members",
             Dataset.newBuilder()
                     .setId(1)
@@ -53,9 +58,26 @@ final class MemoryDatasets implements Datasets, Catalog {
                     .addSchemas(MEMBER)
                     .build(),
             "blobs",
-            Dataset.newBuilder().setId(2).build());
+            Dataset.newBuilder().setId(2).build()));
     private final Map<List<Object>, byte[]> values = new HashMap<>();
     private final Random random = new Random(5);
+    private Map<List<Object>, byte[]> shown = values;
+
+    /** Its key is "id". Each schema is the JSON of its other fields, with single quotes. */
+    void putDataset(String name, String... schemas) {
+        Dataset.Builder dataset =
+                Dataset.newBuilder().setId(3).setSpec(DatasetSpec.newBuilder().addKeyColumns("id"));
+        for (String fields : schemas) {
+            String schema = "{'type':'record','name':'Row','fields':[{'name':'id','type':'long'}," + fields + "]}";
+            dataset.addSchemas(schema.replace('\'', '"'));
+        }
+        datasets.put(name, dataset.build());
+    }
+
+    /** While replicas lag, reads show no later write. */
+    synchronized void setLagging(boolean lagging) {
+        shown = lagging ? new HashMap<>(values) : values;
+    }
 
     @Override
     public CompletableFuture<ReadResult<byte[]>> read(
@@ -68,11 +90,11 @@ final class MemoryDatasets implements Datasets, Catalog {
         ViewFunction function = view == null ? null : codec.view(view);
         List<byte[]> found = new ArrayList<>();
         for (byte[] key : keys.apply(codec.keys())) {
-            byte[] value = values.get(List.of(name, ByteString.copyFrom(key)));
+            byte[] value = shown.get(List.of(name, ByteString.copyFrom(key)));
             found.add(value == null || function == null ? value : function.apply(ByteBuffer.wrap(value)));
         }
         batchSizes.add(found.size());
-        return new ReadResult<>(found, 2, 40, datasets.get(name));
+        return new ReadResult<>(found, version.getAsLong(), 40, datasets.get(name));
     }
 
     @Override

@@ -27,10 +27,14 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(int connections, Duration patience) {
+        this(connections, patience, BUFFER_BYTES);
+    }
+
+    TestGateway(int connections, Duration patience, int bufferBytes) {
         listeners = new Listeners(
                 Sockets.eventLoops("tarn-gateway", Runtime.getRuntime().availableProcessors()),
                 datasets,
-                new GatewayLimits(connections, BUFFER_BYTES, patience, patience.multipliedBy(2)),
+                new GatewayLimits(connections, bufferBytes, patience, patience.multipliedBy(2)),
                 null,
                 metrics);
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

@@ -1,0 +1,92 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tarn.known.KnownBug;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.junit.jupiter.api.Test;
+
+/** "No such dataset", "done" and "all agree" are answers too. */
+class AdminAnswersTest {
+    private static final DatasetSpec RECORDS =
+            DatasetSpec.newBuilder().setName("r").addKeyColumns("id").build();
+    private static final Schema FIRST = SchemaBuilder.record("Row")
+            .fields()
+            .requiredLong("id")
+            .optionalInt("a")
+            .endRecord();
+    private static final Schema SECOND = SchemaBuilder.record("Row")
+            .fields()
+            .requiredLong("id")
+            .optionalInt("b")
+            .endRecord();
+
+    private final FakeCluster cluster = new FakeCluster();
+    private final TarnClient client = cluster.connect();
+
+    private void cutOff() {
+        cluster.cutOff = true;
+        cluster.nodes("central").forEach(node -> node.silent = true);
+        cluster.nodes("west").forEach(node -> node.silent = true);
+        cluster.loop.runFor(60_000);
+    }
+
+    @Test
+    @KnownBug(value = "W15", failsWith = "from a state a minute old")
+    void aClientThatIsCutOffDeniesNoDataset() {
+        cutOff();
+
+        Throwable failure =
+                catchThrowable(() -> cluster.await(client.raw("new").getAllAsync(keys(1), ReadOptions.DEFAULT)));
+
+        assertThat(TarnException.from(failure).code())
+                .as("from a state a minute old")
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    @KnownBug(value = "W15", failsWith = "from a state a minute old")
+    void aClientThatIsCutOffConfirmsNoDefinition() {
+        cutOff();
+        cluster.node("east-controller").failure = ErrorCode.UNAVAILABLE;
+        DatasetSpec perhapsDeleted = DatasetSpec.newBuilder().setName("d").build();
+
+        Throwable failure =
+                catchThrowable(() -> cluster.await(client.admin().defineDataset(perhapsDeleted, List.of())));
+
+        assertThat(failure).as("from a state a minute old").isInstanceOf(TarnException.class);
+    }
+
+    @Test
+    @KnownBug(value = "W28", failsWith = "the unchecked replicas")
+    void verifyNamesTheLiveServersThatItCantReach() {
+        cluster.node("west-2").silent = true;
+
+        VerifyReport report = cluster.await(client.admin().verify("d"));
+
+        assertThat(report.unchecked())
+                .as("the unchecked replicas")
+                .anyMatch(finding -> finding.server().equals("west-2"));
+    }
+
+    @Test
+    @KnownBug(value = "W29", failsWith = "the newest schema")
+    void definingAnEarlierSchemaMakesItTheNewest() {
+        cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString(), SECOND.toString());
+
+        Dataset defined = cluster.await(client.admin().defineDataset(RECORDS, List.of(FIRST.toString())));
+
+        assertThat(DatasetCodec.of(defined).schemas().newestRow())
+                .as("the newest schema")
+                .isEqualTo(FIRST);
+    }
+}

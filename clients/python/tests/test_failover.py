@@ -1,0 +1,68 @@
+"""When AsyncClient leaves a gateway for the next."""
+
+import asyncio
+import socket
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+import pytest
+from test_connections import Server, ok
+
+import tarn
+
+
+@pytest.fixture
+def healthy() -> Iterator[Server]:
+    server = Server()
+    server.script = [[ok()]] * 100
+    with server.listener:
+        yield server
+
+
+@pytest.fixture
+def frozen() -> Iterator[socket.socket]:
+    """Its kernel takes connections and requests."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield listener
+
+
+def url(listener: socket.socket) -> str:
+    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H29")
+def test_callers_with_deadlines_leave_a_frozen_gateway(frozen: socket.socket, healthy: Server) -> None:
+    async def read() -> None:
+        async with tarn.AsyncClient([url(frozen), healthy.url]) as client:
+            for _ in range(10):
+                with suppress(asyncio.TimeoutError):
+                    await asyncio.wait_for(client.records("d").get(1), 0.4)
+
+    asyncio.run(read())
+    assert healthy.heads, "No read went to the healthy gateway"
+
+
+@pytest.mark.xfail(strict=True, raises=tarn.OutcomeUnknownError, reason="H30")
+def test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used(
+    frozen: socket.socket, healthy: Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    connect = asyncio.BaseEventLoop.create_connection
+
+    async def on_a_busy_loop(loop: Any, protocol: Any, host: str, port: int, **options: Any) -> Any:
+        """The first gateway's refusal is handled before the caller's task runs again."""
+        transport, stream = await connect(loop, protocol, host, port, **options)
+        if port == frozen.getsockname()[1]:
+            frozen.accept()[0].close()
+            while not transport.is_closing():
+                await asyncio.sleep(0)
+            await asyncio.sleep(0)
+        return transport, stream
+
+    async def write() -> None:
+        async with tarn.AsyncClient([url(frozen), healthy.url], timeout=2) as client:
+            await client.records("d").delete(1)
+
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_connection", on_a_busy_loop)
+    monkeypatch.setattr("tarn._http.CONNECT_S", 60)
+    asyncio.run(write())

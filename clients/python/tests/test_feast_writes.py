@@ -1,0 +1,96 @@
+"""The online store's writes, against a mock."""
+
+import json
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from datetime import datetime, timedelta, timezone
+from types import SimpleNamespace
+from typing import Any
+
+import httpx
+import pytest
+from feast.protos.feast.types.EntityKey_pb2 import EntityKey
+from feast.protos.feast.types.Value_pb2 import Value
+
+import tarn
+from tarn.feast import TarnOnlineStore
+
+NOON = datetime(2030, 1, 1, 12, tzinfo=timezone.utc)
+CONFIG: Any = SimpleNamespace(project="p", entity_key_serialization_version=3)
+VIEW = SimpleNamespace(name="stats")
+
+
+class LaggingGateway:
+    """A read shows only the writes that its session's token names. The latest event wins, then the latest write."""
+
+    def __init__(self, concurrent_writes: int) -> None:
+        self.together = threading.Barrier(concurrent_writes)
+        self.lock = threading.Lock()
+        self.writes: list[Any] = []
+
+    def __call__(self, request: httpx.Request) -> httpx.Response:
+        body = json.loads(request.content)
+        seen = json.loads(body.get("session") or "[]")
+        if "writes" in body:
+            with suppress(threading.BrokenBarrierError):
+                self.together.wait(10)
+            with self.lock:
+                seen += range(len(self.writes), len(self.writes) + len(body["writes"]))
+                self.writes += body["writes"]
+        values = [self.row(key, seen) for key in body.get("keys", [])]
+        return httpx.Response(200, json={"version": 1, "lag_ms": 0, "session": json.dumps(seen), "values": values})
+
+    def row(self, key: Any, seen: list[int]) -> Any:
+        rows = [self.writes[number]["value"] for number in reversed(seen) if self.writes[number]["key"] == key]
+        row = max(rows, key=lambda row: row["_event_micros"], default=None)
+        return row and {**row, "clicks": row["clicks"]["$bytes"]}
+
+
+class Store(TarnOnlineStore):
+    def __init__(self, concurrent_writes: int) -> None:
+        super().__init__()
+        http = httpx.Client(transport=httpx.MockTransport(LaggingGateway(concurrent_writes)))
+        self._clients[os.getpid()] = tarn.Client("http://east.invalid", http=http)
+
+    def write(self, user: int, clicks: int, created: datetime | None = None) -> None:
+        self.online_write_batch(
+            CONFIG, VIEW, [(entity(user), {"clicks": Value(int64_val=clicks)}, NOON, created)], None
+        )
+
+    def clicks(self, *users: int) -> list[Any]:
+        rows = self.online_read(CONFIG, VIEW, [entity(user) for user in users], ["clicks"])
+        return [values and values["clicks"].int64_val for _, values in rows]
+
+
+def entity(user: int) -> Any:
+    return EntityKey(join_keys=["user"], entity_values=[Value(int64_val=user)])
+
+
+@pytest.fixture(autouse=True)
+def writes_stay_recent(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tarn.feast._FRESH_S", 3600)
+
+
+def test_a_process_reads_what_it_has_just_written() -> None:
+    store = Store(concurrent_writes=1)
+    store.write(1, 10)
+    store.write(2, 20)
+    assert store.clicks(1, 2, 3) == [10, 20, None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
+def test_a_process_reads_what_all_its_threads_have_just_written() -> None:
+    store = Store(concurrent_writes=2)
+    with ThreadPoolExecutor(2) as threads:
+        list(threads.map(store.write, [1, 2], [10, 20]))
+    assert store.clicks(1, 2) == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
+def test_a_late_row_does_not_replace_its_correction() -> None:
+    store = Store(concurrent_writes=1)
+    store.write(1, 12, created=NOON + timedelta(hours=2))
+    store.write(1, 10, created=NOON + timedelta(hours=1))
+    assert store.clicks(1) == [12]

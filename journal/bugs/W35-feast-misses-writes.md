@@ -1,0 +1,13 @@
+# W35: Feast's threads miss their own writes, and a late row replaces its correction
+
+**Found by** a tester, a model: report clients.md, and report more.md.
+
+**How it showed.** With one server paused, 6 of 72 reads lacked what the process had just written. At equal event times, a
+row that was created earlier replaced a later one, against Feast's offline store.
+
+**Cause, as reported.** `online_write_batch` makes a session for each thread, and `_written` keeps only the last. `_batches`
+drops the time of creation.
+
+**Open.** No fix has been tried.
+
+**Test.** Two tests in the Python client's `test_feast_writes.py` are expected to fail.

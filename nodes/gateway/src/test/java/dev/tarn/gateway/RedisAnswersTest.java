@@ -1,0 +1,65 @@
+package dev.tarn.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.known.KnownBug;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RedisAnswersTest {
+    @AutoClose
+    private final TestGateway gateway = new TestGateway();
+
+    @Test
+    @KnownBug(value = "W5", failsWith = "the deleted key")
+    void clearingAFieldLeavesADeletedKeyDeleted() throws IOException {
+        gateway.datasets.putDataset("d", "{'name':'name','type':['null','string'],'default':null}");
+        assertThat(gateway.redis("HSET d:1 name ann\n")).isEqualTo(":1");
+        gateway.datasets.setLagging(true);
+        assertThat(gateway.redis("DEL d:1\n")).isEqualTo(":1");
+
+        gateway.redis("HDEL d:1 name\n");
+
+        gateway.datasets.setLagging(false);
+        assertThat(gateway.redis("GET d:1\n")).as("the deleted key").isEqualTo("$-1");
+    }
+
+    @Test
+    @KnownBug(value = "W11", failsWith = "the transaction's versions")
+    void aTransactionWithAScoreReadsOneVersion() throws IOException {
+        assertThat(gateway.redis("HSET members:1 connections 4 embedding [1,2]\n"))
+                .isEqualTo(":2");
+        AtomicInteger gets = new AtomicInteger();
+        gateway.datasets.version = () -> gets.getAndIncrement() == 0 ? 2 : 3;
+
+        String reply = gateway.redis("MULTI\nTARN.SCORE embedding dot [1,1] members:1\nTARN.MGET members:1\nEXEC\n");
+
+        List<String> versions = Pattern.compile("version :\\d+")
+                .matcher(reply)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(versions).hasSize(2);
+        assertThat(versions).as("the transaction's versions").containsOnly(versions.getFirst());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HGET, $3 ann", "HDEL, :1"})
+    @KnownBug(value = "W39", failsWith = "by the old name")
+    void aRenamedFieldKeepsItsOldName(String verb, String reply) throws IOException {
+        gateway.datasets.putDataset(
+                "d",
+                "{'name':'name','type':['null','string'],'default':null}",
+                "{'name':'title','aliases':['name'],'type':['null','string'],'default':null}");
+        assertThat(gateway.redis("HSET d:1 name ann\nHGET d:1 title\n")).isEqualTo(":1 $3 ann");
+
+        assertThat(gateway.redis(verb + " d:1 name\n")).as("by the old name").isEqualTo(reply);
+    }
+}
