@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.HotKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,12 @@ public record Redaction(Caller caller, LongFunction<@Nullable String> datasetNam
     private static final Map<Descriptor, List<FieldDescriptor>> SENSITIVE = new ConcurrentHashMap<>();
 
     public boolean hidesNothing() {
-        return maySee(Rights.EVERYTHING);
+        return caller.may(Right.READ, Rights.EVERYTHING);
     }
 
     @SuppressWarnings("unchecked") // A message's builder builds its own type.
     public <M extends Message> M apply(M message) {
-        return hidesNothing() ? message : (M) redact(message, false);
+        return hidesNothing() ? message : (M) redact(message, maySee(Rights.EVERYTHING));
     }
 
     private Message redact(Message message, boolean visibleAround) {
@@ -40,7 +41,7 @@ public record Redaction(Caller caller, LongFunction<@Nullable String> datasetNam
         Message.Builder redacted = message.toBuilder();
         for (FieldDescriptor field : sensitiveFields(message.getDescriptorForType())) {
             if (field.getOptions().getDebugRedact()) {
-                if (!visible) {
+                if (!visible || (isKeysRead(field) && (dataset == null || !caller.may(Right.READ, dataset)))) {
                     hide(field, redacted);
                 }
             } else if (field.isRepeated()) {
@@ -52,6 +53,12 @@ public record Redaction(Caller caller, LongFunction<@Nullable String> datasetNam
             }
         }
         return redacted.build();
+    }
+
+    /** What others read is no business of a writer's. */
+    private static boolean isKeysRead(FieldDescriptor field) {
+        return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                && field.getMessageType().equals(HotKey.getDescriptor());
     }
 
     private static void hide(FieldDescriptor field, Message.Builder message) {

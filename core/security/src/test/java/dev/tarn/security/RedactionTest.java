@@ -1,0 +1,32 @@
+package dev.tarn.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.DatasetTraffic;
+import dev.tarn.proto.HotKey;
+import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.ServerReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RedactionTest {
+    private static final ServerReport REPORT = ServerReport.newBuilder()
+            .addTraffic(DatasetTraffic.newBuilder().setDatasetId(1).addHotKeys(HotKey.getDefaultInstance()))
+            .addReplicas(ReplicaReport.newBuilder().setDatasetId(1).setTrouble("a cause"))
+            .build();
+
+    private static ServerReport shown(List<String> read, List<String> write) {
+        return new Redaction(new Caller("user", false, new Rights(read, write, List.of())), id -> "people")
+                .apply(REPORT);
+    }
+
+    @Test
+    void onlyAReaderSeesTheKeysThatAreRead() {
+        for (String pattern : List.of("people", Rights.EVERYTHING)) {
+            assertThat(shown(List.of(pattern), List.of())).isEqualTo(REPORT);
+            ServerReport writers = shown(List.of(), List.of(pattern));
+            assertThat(writers.getTraffic(0).getHotKeysList()).isEmpty();
+            assertThat(writers.getReplicasList()).isEqualTo(REPORT.getReplicasList());
+        }
+    }
+}
