@@ -51,6 +51,17 @@ final class Cuts {
             return Stream.concat(Stream.of(controlClock), ends.clocks().stream())
                     .toList();
         }
+
+        /** A reading across a stall is the vaguest, so this is the most exact of those that agree with most. */
+        long logTimeAt(long monotonicMs) {
+            ClockReading median = ClockReading.median(clocks());
+            return monotonicMs
+                    + clocks().stream()
+                            .filter(clock -> clock.distanceMs(median) == 0)
+                            .min(Comparator.comparingLong(ClockReading::errorMs))
+                            .orElse(median)
+                            .offsetMs();
+        }
     }
 
     Cuts(ClusterConfig cluster, Controller.Environment world, ControlLog control) {
@@ -90,9 +101,10 @@ final class Cuts {
             return CompletableFuture.completedFuture(taken(survey, begin, nowMs));
         }
         if (begin.hasNow() || (!begin.hasTimeMs() && !survey.dataset.getSpec().hasRewindMs())) {
+            // It is dated once its last offset is known, so that no write below it is newer than its time.
             return survey.ends
                     .prove(survey.ends.unproven(_ -> survey.dataset.getStreamed()), begin)
-                    .thenApply(_ -> with(begin, survey.ends.offsets(), nowMs));
+                    .thenApplyAsync(_ -> with(begin, survey.ends.offsets(), survey.logTimeAt(loop.nowMs())), loop);
         }
         long timeMs = begin.hasTimeMs()
                 ? begin.getTimeMs()
@@ -151,9 +163,11 @@ final class Cuts {
             throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
         }
         if (!survey.dataset.getStreamed()) {
-            cut = ends;
-        }
-        if (exceeds(current.getCutList(), begin.getCutList())) {
+            // No write lies below the ends, so any cut up to them is as good as this one.
+            cut = IntStream.range(0, ends.size())
+                    .mapToObj(i -> Math.min(begin.getCut(i), ends.get(i)))
+                    .toList();
+        } else if (exceeds(current.getCutList(), begin.getCutList())) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The cut was taken before that of version " + current.getNumber()
@@ -172,30 +186,46 @@ final class Cuts {
             return CompletableFuture.completedFuture(survey.ends.offsets());
         }
         checkAgreement(survey, timeMs);
-        CompletableFuture<List<Long>> offsets = search(survey, timeMs);
-        return world.clockDoubts()
-                .ask()
-                .thenCompose(doubts -> {
-                    doubts.forEach(doubt -> checkOutside(doubt, timeMs));
-                    checkPast(timeMs, nowMs);
-                    return offsets;
-                })
+        CompletableFuture<List<Long>> from = find(survey, begin, timeMs, -SLACK_MS);
+        // A checkpoint holds exactly what lies below its cut, wherever that is. Opaque values take no additions.
+        boolean exact = begin.hasCheckpointOf();
+        CompletableFuture<List<Long>> to = exact || survey.dataset.getSpec().getKeyColumnsCount() == 0
+                ? from
+                : find(survey, begin, timeMs, SLACK_MS);
+        CompletableFuture<List<Long>> cut = world.clockDoubts().ask().thenCompose(doubts -> {
+            doubts.forEach(doubt -> checkOutside(doubt, timeMs));
+            checkPast(timeMs, nowMs);
+            return from;
+        });
+        return exact
+                ? cut
+                : cut.thenCompose(_ -> to)
+                        .thenComposeAsync(
+                                ends -> new DoubtfulSpan(world, survey.dataset, timeMs).check(from.join(), ends), loop)
+                        .thenCompose(_ -> cut);
+    }
+
+    /** The first records from this far after the time. */
+    private CompletableFuture<List<Long>> find(Survey survey, BeginPush begin, long timeMs, long afterMs) {
+        List<Long> ends = survey.ends.offsets();
+        List<Integer> unproven = survey.ends.unproven(_ -> true);
+        return search(survey, timeMs, afterMs)
                 .thenComposeAsync(
                         found -> {
                             // A record that was found proves the cut, whoever leads. An end needs proof of its own.
-                            List<Long> ends = survey.ends.offsets();
-                            List<Integer> open =
-                                    survey.ends.unproven(i -> found.get(i).equals(ends.get(i)));
+                            List<Integer> open = unproven.stream()
+                                    .filter(i -> found.get(i).equals(ends.get(i)))
+                                    .toList();
                             return open.isEmpty()
-                                    ? offsets
-                                    : survey.ends.prove(open, begin).thenCompose(_ -> search(survey, timeMs));
+                                    ? CompletableFuture.completedFuture(found)
+                                    : survey.ends.prove(open, begin).thenCompose(_ -> search(survey, timeMs, afterMs));
                         },
                         loop);
     }
 
-    private CompletableFuture<List<Long>> search(Survey survey, long timeMs) {
+    private CompletableFuture<List<Long>> search(Survey survey, long timeMs, long afterMs) {
         return world.admin()
-                .offsetsAt(Topic.stream(survey.dataset.getId()), survey.ends.offsets(), timeMs - SLACK_MS)
+                .offsetsAt(Topic.stream(survey.dataset.getId()), survey.ends.offsets(), timeMs + afterMs)
                 .exceptionally(failure -> {
                     TarnException cause = TarnException.from(failure);
                     throw cause.code() == ErrorCode.CONFLICT ? inDoubt(timeMs, cause.getMessage()) : cause;

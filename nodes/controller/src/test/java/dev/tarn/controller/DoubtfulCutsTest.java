@@ -1,0 +1,145 @@
+package dev.tarn.controller;
+
+import static dev.tarn.controller.FakeCluster.DATASET_ID;
+import static dev.tarn.controller.FakeCluster.command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.Manifest;
+import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.SealPush;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.control.States;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Cuts that would hide a write, or count one twice. */
+class DoubtfulCutsTest {
+    private static final Topic STREAM = Topic.stream(DATASET_ID);
+    private static final Nothing NOTHING = Nothing.getDefaultInstance();
+    private static final StreamRecord DELETE =
+            StreamRecord.newBuilder().setDelete(true).build();
+    private static final StreamRecord HEARTBEAT =
+            StreamRecord.newBuilder().setHeartbeat(true).build();
+    private static final StreamRecord ADD =
+            StreamRecord.newBuilder().setAdd(FieldUpdates.getDefaultInstance()).build();
+    private static final StreamRecord APPEND = StreamRecord.newBuilder()
+            .setAppend(FieldUpdates.getDefaultInstance())
+            .build();
+
+    private final FakeCluster cluster = new FakeCluster();
+    private long lastPush;
+
+    @BeforeEach
+    void createDataset() {
+        cluster.run(command()
+                .setCreateDataset(CreateDataset.newBuilder()
+                        .setSpec(DatasetSpec.newBuilder().setPartitions(1).addKeyColumns("id"))));
+    }
+
+    private long write(StreamRecord record) {
+        cluster.run(command().setOpenStream(NOTHING));
+        return cluster.join(cluster.admin.append(STREAM, 0, record.toByteArray()));
+    }
+
+    private Push begin(BeginPush.Builder begin) {
+        cluster.run(command().setBeginPush(begin.setPushId(++lastPush)));
+        return States.push(cluster.dataset(), lastPush).orElseThrow();
+    }
+
+    private void activate() {
+        cluster.run(command()
+                .setSealPush(SealPush.newBuilder()
+                        .setPushId(lastPush)
+                        .setConfirmed(true)
+                        .setManifest(Manifest.newBuilder().addPartitions(PartitionManifest.getDefaultInstance()))));
+        cluster.loop.runUntil(
+                20_000, () -> States.currentVersion(cluster.dataset()).getPushId() == lastPush);
+    }
+
+    private static BeginPush.Builder at(long timeMs) {
+        return BeginPush.newBuilder().setTimeMs(timeMs);
+    }
+
+    @Test
+    void aCutOfNowIsDatedAfterAllThatItHides() {
+        write(DELETE);
+        cluster.connections.get("central-c1").setDelayMs(() -> 300);
+        CompletableFuture<Reply> begun = cluster.send(
+                "central-c1",
+                command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(NOTHING)));
+        cluster.loop.runFor(1_000);
+        long sentMs = cluster.wallMs();
+        long offset = cluster.join(cluster.admin.append(STREAM, 0, DELETE.toByteArray()));
+        cluster.join(begun);
+        Push push = cluster.dataset().getPushes(0);
+        assertThat(push.getCut(0)).isGreaterThan(offset);
+        assertThat(push.getAsOfMs()).isGreaterThanOrEqualTo(sentMs);
+    }
+
+    @Test
+    void aCutIsNeverRaisedPastAWriteFromAfterItsTime() {
+        write(DELETE);
+        long datedMs = cluster.wallMs();
+        cluster.loop.runFor(3_000);
+        long later = write(DELETE);
+        begin(at(datedMs).setTaken(true).addCut(later + 1));
+        activate();
+        assertThatThrownBy(() -> begin(at(datedMs + 500))).hasMessageContaining("before the cut of version 1");
+        assertThat(begin(at(cluster.wallMs())).getCut(0)).isGreaterThan(later);
+    }
+
+    @Test
+    void aMergeWithoutAnEventTimeNearTheTimeRefusesThePush() {
+        for (StreamRecord merge : new StreamRecord[] {ADD, APPEND}) {
+            long offset = write(merge);
+            long savedMs = cluster.wallMs();
+            cluster.loop.runFor(5_000);
+            for (long awayMs : new long[] {-900, 200, 900}) {
+                assertThatThrownBy(() -> begin(at(savedMs + awayMs)))
+                        .hasMessageContainingAll("twice", "tarn cut", "event time");
+            }
+            assertThat(begin(at(savedMs - 1_100)).getCut(0)).isLessThanOrEqualTo(offset);
+            assertThat(begin(at(savedMs + 1_100)).getCut(0)).isGreaterThan(offset);
+        }
+    }
+
+    @Test
+    void otherWritesNearTheTimeDoNot() {
+        long first = write(ADD.toBuilder().setEventMs(1).build());
+        write(DELETE);
+        assertThat(begin(at(cluster.wallMs())).getCut(0)).isEqualTo(first);
+    }
+
+    @Test
+    @KnownBug(value = "W8", failsWith = "the earlier put")
+    void aPutFromJustBeforeTheTimeLiesBelowTheCut() {
+        long offset = write(StreamRecord.newBuilder().setPut(ByteString.EMPTY).build());
+        long asOfMs = cluster.wallMs() + 200;
+        cluster.loop.runFor(2_000);
+        assertThat(begin(at(asOfMs)).getCut(0)).as("the earlier put").isGreaterThan(offset);
+    }
+
+    @Test
+    void aCutFromBeforeAnyWriteCanBeUsedAgain() {
+        long mark = cluster.join(cluster.admin.append(STREAM, 0, HEARTBEAT.toByteArray()));
+        BeginPush.Builder taken = at(cluster.wallMs()).setTaken(true).addCut(mark);
+        begin(taken);
+        activate();
+        begin(taken);
+        activate();
+        long written = write(DELETE);
+        assertThat(begin(taken).getCut(0)).isLessThanOrEqualTo(written);
+    }
+}
