@@ -17,8 +17,10 @@ import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class ControlLog {
     /** A log that another controller is founding looks lost for a moment. */
     private static final int LOST_AFTER_OPENS = 3;
 
+    private static final int MOST_WARNINGS = 16;
     private static final int REJECTIONS_KEPT = 1024;
     private static final int RECORDS_PER_SNAPSHOT = 4096;
 
@@ -55,6 +58,9 @@ final class ControlLog {
     /** Records read from a trimmed log, until the snapshot that they follow turns up. */
     private final TreeMap<Long, ControlRecord> beforeSnapshot = new TreeMap<>();
 
+    /** The causes that have been logged since the log was last open. */
+    private final Set<String> warnings = new HashSet<>();
+
     private Log.@Nullable Cursor cursor;
     private Topic topic = Topic.CONTROL;
     private long endAtOpen = Long.MAX_VALUE;
@@ -62,7 +68,6 @@ final class ControlLog {
     private long latestSnapshot;
     private int refusedOpens;
     private boolean membersChecked;
-    private boolean warned;
     private volatile @Nullable String lost;
     private volatile boolean loaded;
     private volatile boolean stopped;
@@ -229,7 +234,7 @@ final class ControlLog {
             return;
         }
         topic = found;
-        warned = false;
+        warnings.clear();
         refusedOpens = 0;
         endAtOpen = end;
         beforeSnapshot.clear();
@@ -292,9 +297,10 @@ final class ControlLog {
                 if (++refusedOpens >= LOST_AFTER_OPENS) {
                     setLost(cause.getMessage());
                 }
-            } else if (!warned && cause.code() != ErrorCode.NOT_FOUND) {
+            } else if (cause.code() != ErrorCode.NOT_FOUND
+                    && warnings.size() < MOST_WARNINGS
+                    && warnings.add(cause.getMessage())) {
                 LOG.warn("Waiting for the control log: {}", cause.getMessage());
-                warned = true;
             }
             loop.schedule(RETRY_MS, this::open);
         }

@@ -1,11 +1,16 @@
 package dev.tarn.controller;
 
+import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.SyncState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -14,7 +19,8 @@ import java.util.function.Supplier;
  * What is known of the control log outside the log itself, by which a controller tells a lost log from a new one.
  *
  * @param lastSeen how far this controller had followed the log before it started, or nowhere
- * @param serverWithState finds the name of a server that holds a control state, if one answers soon
+ * @param serverWithState finds the name of a server that holds a control state, if one answers soon. Silence proves nothing, so it
+ *     fails with UNAVAILABLE if too few answer
  */
 public record Witnesses(LogPosition lastSeen, Supplier<CompletableFuture<Optional<String>>> serverWithState) {
     static final Witnesses NONE =
@@ -32,18 +38,33 @@ public record Witnesses(LogPosition lastSeen, Supplier<CompletableFuture<Optiona
                 .setSyncState(SyncState.newBuilder().setNextOffset(Long.MAX_VALUE))
                 .build();
         CompletableFuture<Optional<String>> first = new CompletableFuture<>();
-        CompletableFuture.allOf(cluster.regions().stream()
-                        .flatMap(region ->
-                                cluster.nodes(Role.SERVER, region).stream().limit(SERVERS_PER_REGION))
+        List<CompletableFuture<Boolean>> regionsHeard = cluster.regions().stream()
+                .map(region -> cluster.nodes(Role.SERVER, region).stream()
+                        .limit(SERVERS_PER_REGION)
                         .map(server -> transport
                                 .call(server.address(), call, TIMEOUT_MS)
-                                .thenAccept(reply -> {
-                                    if (reply.getStateUpdate().getNextOffset() > 0) {
+                                .handle((reply, failure) -> {
+                                    if (failure == null
+                                            && reply.getStateUpdate().getNextOffset() > 0) {
                                         first.complete(Optional.of(server.name()));
                                     }
+                                    return failure == null;
                                 }))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> first.complete(Optional.empty()));
+                        .toList())
+                .filter(answers -> !answers.isEmpty())
+                .map(answers -> StreamMarks.all(answers)
+                        .thenApply(heard -> 2 * Collections.frequency(heard, true) >= heard.size()))
+                .toList();
+        StreamMarks.all(regionsHeard).thenAccept(heard -> {
+            if (heard.isEmpty() || 2 * Collections.frequency(heard, true) > heard.size()) {
+                first.complete(Optional.empty());
+            } else {
+                first.completeExceptionally(new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "There is none yet. It is founded once half of the servers in most regions say that they know"
+                                + " of no earlier one"));
+            }
+        });
         return first;
     }
 }

@@ -219,7 +219,22 @@ class LostLogIT {
         }
         cluster.launch(cluster.nodes(Role.LOG));
         restartControllersEmpty();
+        LocalNode controller = cluster.nodes(Role.CONTROLLER).getFirst();
+        soon().until(() -> SmallCluster.log(controller).contains("It is founded once half of the servers"));
+
+        // Servers without their disks know of no earlier log, and let a new one be founded.
+        for (LocalNode server : cluster.nodes(Role.SERVER)) {
+            Files.move(Path.of(server.config().dir()), Path.of(server.config().dir() + ".aside"));
+        }
+        cluster.launch(cluster.nodes(Role.SERVER));
         soon().until(() -> cluster.nodes(Role.CONTROLLER).stream().allMatch(LocalNode::isReady));
+        cluster.tarn.local().kill(cluster.nodes(Role.SERVER));
+        for (LocalNode server : cluster.nodes(Role.SERVER)) {
+            empty(server);
+            Files.move(
+                    Path.of(server.config().dir() + ".aside"),
+                    Path.of(server.config().dir()));
+        }
 
         for (int start = 0; start < 2; start++) {
             cluster.tarn.local().kill(cluster.nodes(Role.SERVER));
