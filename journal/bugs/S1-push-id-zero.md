@@ -10,11 +10,11 @@ abandoned, and retired 0. It then compared each topic's push id with the retired
 
 **Fix.** The janitor looks at a push id only on a push's topic, and deletes a topic of id 0 without retiring anything. The
 controller checks a push's id before it makes any topic. A cluster that has retired 0 is thus safe once its controllers are
-upgraded. The retired 0 had a second effect: a delete that gave only a name was taken for a repeat, and did nothing. From
-control format 3 on it deletes.
+upgraded. The retired 0 had a second effect: a delete that gave only a name was taken for a repeat, and did nothing. The
+controller now gives such a command the dataset's id.
 
 **Options.** Taking 0 out of the retired ids needs a record of its own, and nothing reads it any more.
 
 **Cost.** None. Streams that were deleted stay lost: see "The stream is gone" in the runbook.
 
-**Test.** `JanitorTest`, whose three cases for id 0 failed before the fix.
+**Test.** `JanitorTest`, whose three cases for id 0 failed before the fix. `push_id_zero_deletes_streams.py` no longer shows it.

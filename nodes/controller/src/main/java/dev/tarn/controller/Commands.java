@@ -14,7 +14,6 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -51,24 +50,29 @@ final class Commands {
             case CREATE_DATASET -> prepared(() -> create(command));
             case BEGIN_PUSH -> prepared(() -> beginPush(command));
             case ADD_SCHEMA -> addSchema(command);
-            case DELETE_DATASET -> delete(command);
+            case DELETE_DATASET ->
+                command.getDatasetId() == 0 ? log.catchUp().thenCompose(_ -> delete(command)) : delete(command);
             default -> append(command);
         };
     }
 
     /**
      * Deletes the stream's topic before it answers, so that a client that hasn't heard yet can save nothing there. If
-     * that fails, the janitor's next sweep does it.
+     * that fails, a resend or the janitor's next sweep does it.
      */
     private CompletableFuture<Long> delete(Command command) {
-        Optional<Long> id = States.dataset(log.state(), command.getDataset()).map(Dataset::getId);
-        return append(command)
-                .thenComposeAsync(
-                        offset -> id.filter(log.state().getRetiredIdsList()::contains)
-                                .map(retired -> admin.delete(Topic.stream(retired)))
-                                .orElse(CompletableFuture.completedFuture(null))
-                                .handle((_, _) -> offset),
-                        loop);
+        long id = command.getDatasetId() == 0 ? dataset(command).getId() : command.getDatasetId();
+        return append(command.toBuilder().setDatasetId(id).build())
+                .thenCompose(offset -> admin.delete(Topic.stream(id)).handle((_, failure) -> {
+                    if (failure != null) {
+                        throw new TarnException(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "The dataset is deleted, but the log may still take writes to it: "
+                                        + TarnException.from(failure).getMessage(),
+                                failure);
+                    }
+                    return offset;
+                }));
     }
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */

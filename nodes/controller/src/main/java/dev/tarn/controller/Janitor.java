@@ -6,6 +6,7 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
+import dev.tarn.proto.DeletedBatch;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
@@ -74,6 +75,7 @@ final class Janitor {
             term.once(new Job("snapshot", Topic.CONTROL), log::snapshot);
         }
         log.state().getDatasetsMap().values().forEach(this::trim);
+        log.state().getDatasetsMap().values().forEach(this::deleteForgotten);
         term.once(new Job("sweep", Topic.CONTROL), () -> admin.topics().thenAcceptAsync(this::sweep, loop));
     }
 
@@ -95,6 +97,19 @@ final class Janitor {
             term.once(
                     new Job("trim", topic),
                     () -> admin.trim(topic, marks).thenRunAsync(() -> trimmed.put(topic, marks), loop));
+        }
+    }
+
+    private void deleteForgotten(Dataset dataset) {
+        for (long push : dataset.getForgottenPushesList()) {
+            Topic topic = Topic.batch(dataset.getId(), push);
+            Decision.Builder deleted = Decision.newBuilder()
+                    .setDeletedBatch(DeletedBatch.newBuilder()
+                            .setDatasetId(dataset.getId())
+                            .setPushId(push));
+            term.once(
+                    new Job("forget", topic),
+                    () -> admin.delete(topic).thenComposeAsync(_ -> term.decide(deleted), loop));
         }
     }
 
@@ -121,10 +136,10 @@ final class Janitor {
             retireIfAbandoned(topic, id);
         } else if (batch) {
             Optional<Push> push = States.push(dataset, topic.pushId());
-            if (push.isEmpty()) {
-                retireIfAbandoned(topic, id);
-            } else if (!States.neededPushes(dataset).contains(push.get())) {
+            if (push.isPresent() && !States.neededPushes(dataset).contains(push.get())) {
                 delete(topic);
+            } else if (push.isEmpty() && !dataset.getForgottenPushesList().contains(id)) {
+                retireIfAbandoned(topic, id);
             }
         }
     }

@@ -1,6 +1,8 @@
 package dev.tarn.controller;
 
+import com.google.common.reflect.Reflection;
 import dev.tarn.controller.plan.RebuildBudget;
+import dev.tarn.log.LogAdmin;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.log.memory.VirtualLoop;
@@ -58,6 +60,7 @@ final class FakeCluster implements Transport {
     final VirtualLoop loop = new VirtualLoop();
     final List<ClockDoubt> doubts = new ArrayList<>();
     long wallErrorMs;
+    boolean deletesFail;
     LongSupplier brokerErrorMs = () -> 0;
     final MemoryLog log = new MemoryLog(loop, () -> wallMs() + brokerErrorMs.getAsLong());
     final MemoryConnection admin = log.connect();
@@ -183,7 +186,11 @@ final class FakeCluster implements Transport {
                 () -> Instant.ofEpochMilli(wallMs() + wallErrorMs),
                 () -> CompletableFuture.completedFuture(doubts),
                 connection,
-                connection,
+                Reflection.newProxy(
+                        LogAdmin.class,
+                        (_, method, args) -> deletesFail && method.getName().equals("delete")
+                                ? CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "No answer"))
+                                : method.invoke(connection, args)),
                 new SimpleMeterRegistry());
         controllers.put(
                 name,

@@ -166,6 +166,27 @@ class IdentityTest {
     }
 
     @Test
+    void aClientOfFormatOneGetsEveryDatasetThatItCanRead() throws IOException {
+        FakeCluster cluster = new FakeCluster();
+        cluster.run(CREATE);
+        Command.Builder ordered = CREATE.clone().setDataset("ordered").setDatasetId(5);
+        ordered.getCreateDatasetBuilder().getSpecBuilder().addKeyColumns("id").setOrderBy("time");
+        cluster.run(ordered);
+        cluster.loop.runFor(1_000);
+        Call oldPoll =
+                Call.newBuilder().setSyncState(SyncState.getDefaultInstance()).build();
+        ClusterState partial = ClusterState.parseFrom(cluster.join(cluster.call("east-c0:1", oldPoll, 1_000))
+                .getStateUpdate()
+                .getSnapshot());
+        assertThat(partial.getDatasetsMap()).containsOnlyKeys(FakeCluster.DATASET);
+
+        // As a server that saved it finds it after its upgrade.
+        StateFollower upgraded = new StateFollower(cluster.loop, cluster, () -> List.of("east-c0:1"), partial);
+        upgraded.start();
+        cluster.loop.runUntil(5_000, () -> upgraded.state().containsDatasets("ordered"));
+    }
+
+    @Test
     void aLateCommandIsRefusedAndARepeatedOneChangesNothing() {
         FakeCluster cluster = new FakeCluster();
         Command.Builder late = drain(cluster, true).setId(1);

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.log.Topic;
+import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,5 +72,34 @@ class JanitorTest {
 
         cluster.run(Command.newBuilder().setDataset(DATASET).setDeleteDataset(NOTHING));
         assertThat(cluster.state().getDatasetsMap()).isEmpty();
+    }
+
+    @Test
+    void aDeleteIsNotDoneWhileTheStreamCanStillSave() {
+        cluster.deletesFail = true;
+        for (int tries = 0; tries < 2; tries++) {
+            assertThatThrownBy(() -> cluster.run(command().setDeleteDataset(NOTHING)))
+                    .isInstanceOfSatisfying(
+                            TarnException.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+        }
+        cluster.deletesFail = false;
+        cluster.run(command().setDeleteDataset(NOTHING));
+        assertThat(topics()).containsExactly(Topic.CONTROL);
+    }
+
+    @Test
+    void theTopicOfAPushThatIsForgottenGoes() {
+        cluster.deletesFail = true;
+        for (long push = 1; push <= 12; push++) {
+            cluster.run(command()
+                    .setBeginPush(BeginPush.newBuilder().setPushId(push).setNow(NOTHING)));
+            cluster.join(cluster.admin.append(Topic.batch(DATASET_ID, push), 0, new byte[1]));
+            cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(push)));
+        }
+        cluster.deletesFail = false;
+        cluster.loop.runFor(150_000);
+        assertThat(topics()).containsExactlyInAnyOrder(Topic.CONTROL, STREAM);
+        assertThat(cluster.dataset().getForgottenPushesList()).isEmpty();
     }
 }

@@ -152,6 +152,7 @@ public final class ControlFold {
             default -> throw new IllegalArgumentException("Not about a dataset: " + command.getActionCase());
         }
         TopicRules.identify(state, dataset, command.getBeginPush().getPushId(), command.getTopicId());
+        TopicRules.noteForgotten(state, dataset);
         return VersionRules.stamped(state, dataset, offset).build();
     }
 
@@ -165,6 +166,7 @@ public final class ControlFold {
             case PLAN -> decision.getPlan().getPlacesList().forEach(place -> DatasetRules.place(state, region, place));
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
+            case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
             case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }

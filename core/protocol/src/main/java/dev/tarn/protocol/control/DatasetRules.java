@@ -104,8 +104,7 @@ final class DatasetRules {
     }
 
     static void delete(ClusterState.Builder state, Command command) {
-        boolean byName = command.getDatasetId() == 0 && States.inFormat(state, 3);
-        if (byName || !state.getRetiredIdsList().contains(command.getDatasetId())) {
+        if (!state.getRetiredIdsList().contains(command.getDatasetId())) {
             retire(
                     state,
                     States.requireDataset(state, command.getDataset(), command.getDatasetId())
@@ -192,8 +191,9 @@ final class DatasetRules {
 
     private static boolean inUse(ClusterStateOrBuilder state, long id) {
         return state.getDatasetsMap().values().stream()
-                .anyMatch(dataset ->
-                        dataset.getId() == id || States.push(dataset, id).isPresent());
+                .anyMatch(dataset -> dataset.getId() == id
+                        || States.push(dataset, id).isPresent()
+                        || dataset.getForgottenPushesList().contains(id));
     }
 
     private static void retire(ClusterState.Builder state, long id) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
@@ -62,6 +63,7 @@ public final class StateFeed {
     private long notableOffset;
     private long awaitedOffset;
     private @Nullable Snapshot recentSnapshot;
+    private @Nullable Snapshot partialSnapshot;
     private long linkBusyUntilMs = Freshness.NEVER;
     private boolean publishing;
     private boolean listenersBehind;
@@ -94,10 +96,10 @@ public final class StateFeed {
         ControlFold.checkFormat(initial.getFormat());
         this.loop = loop;
         this.fold = fold;
-        this.state = initial;
-        this.tailStart = initial.getNextOffset();
-        this.notableOffset = initial.getNextOffset();
-        this.awaitedOffset = initial.getNextOffset();
+        this.state = initial.getPartial() ? ControlFold.EMPTY : initial;
+        this.tailStart = state.getNextOffset();
+        this.notableOffset = state.getNextOffset();
+        this.awaitedOffset = state.getNextOffset();
     }
 
     public ClusterState state() {
@@ -205,6 +207,9 @@ public final class StateFeed {
     /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */
     void receive(ByteString snapshot) throws IOException {
         ClusterState received = Snapshots.decode(snapshot);
+        if (received.getPartial()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The node runs an earlier release, and lacks some datasets");
+        }
         reset(received);
         share(new Snapshot(snapshot, received.getNextOffset()));
     }
@@ -286,8 +291,7 @@ public final class StateFeed {
             // It would fold the records by the rules of format 1. A client can route by a snapshot. A server gets no
             // freshness, so it never takes a stream record of a newer format for a malformed one.
             if (from < notableOffset) {
-                refuseIfMisread();
-                update.setSnapshot(snapshot(notableOffset).bytes());
+                update.setSnapshot(snapshotForFormatOne());
             }
         } else {
             if (freshness.known()) {
@@ -314,14 +318,22 @@ public final class StateFeed {
         return reply;
     }
 
-    /** A client that knows only format 1 would take such a dataset for a plain one. */
-    private void refuseIfMisread() {
-        for (Dataset dataset : state.getDatasetsMap().values()) {
-            if (!dataset.getSpec().getOrderBy().isEmpty() || dataset.getSpec().getPlacingColumns() != 0) {
-                throw new TarnException(
-                        ErrorCode.NEWER_FORMAT, "The cluster has a dataset that needs a newer release of the client");
-            }
+    /** A client that knows only format 1 would take a dataset with an order or a placing prefix for a plain one. */
+    private ByteString snapshotForFormatOne() {
+        List<String> misread = state.getDatasetsMap().values().stream()
+                .map(Dataset::getSpec)
+                .filter(spec -> !spec.getOrderBy().isEmpty() || spec.getPlacingColumns() != 0)
+                .map(DatasetSpec::getName)
+                .toList();
+        if (misread.isEmpty()) {
+            return snapshot(notableOffset).bytes();
         }
+        if (partialSnapshot == null || partialSnapshot.nextOffset() < notableOffset) {
+            ClusterState.Builder partial = state.toBuilder().setPartial(true);
+            misread.forEach(partial::removeDatasets);
+            partialSnapshot = new Snapshot(Snapshots.encode(partial.build()), state.getNextOffset());
+        }
+        return partialSnapshot.bytes();
     }
 
     /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */

@@ -1,8 +1,11 @@
 package dev.tarn.protocol.control;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DeletedBatch;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.TopicAudit;
 
 /** The fold's rules for what is known of a dataset's topics. */
@@ -20,6 +23,27 @@ final class TopicRules {
         States.push(dataset, id)
                 .filter(push -> push.getTopicId() == 0)
                 .ifPresent(push -> PushRules.replace(dataset, push.toBuilder().setTopicId(topicId)));
+    }
+
+    /** Keeps the ids of the pushes that a change takes out of the dataset, since only a record lets their topics go. */
+    static void noteForgotten(ClusterState.Builder state, Dataset.Builder changed) {
+        if (States.inFormat(state, 3)) {
+            state.getDatasetsOrThrow(changed.getSpec().getName()).getPushesList().stream()
+                    .map(Push::getId)
+                    .filter(id -> States.push(changed, id).isEmpty())
+                    .forEach(changed::addForgottenPushes);
+        }
+    }
+
+    static void deleted(ClusterState.Builder state, DeletedBatch batch) {
+        States.dataset(state, batch.getDatasetId())
+                .ifPresent(dataset -> state.putDatasets(
+                        dataset.getSpec().getName(),
+                        dataset.toBuilder()
+                                .clearForgottenPushes()
+                                .addAllForgottenPushes(Iterables.filter(
+                                        dataset.getForgottenPushesList(), id -> id != batch.getPushId()))
+                                .build()));
     }
 
     static void audit(ClusterState.Builder state, TopicAudit audit) {

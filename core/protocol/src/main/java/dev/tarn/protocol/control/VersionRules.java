@@ -54,6 +54,7 @@ final class VersionRules {
         }
         abortOvertaken(dataset, version);
         dropUnneeded(dataset);
+        TopicRules.noteForgotten(state, dataset);
         state.putDatasets(activate.getDataset(), stamped(state, dataset, offset).build());
     }
 
