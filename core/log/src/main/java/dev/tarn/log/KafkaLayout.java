@@ -11,6 +11,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,16 @@ public final class KafkaLayout {
      * regions, and Linux cuts a larger fixed size down to about 200 KB.
      */
     public static final int SOCKET_BUFFER_BYTES = -1;
+
+    /** Those that each of Tarn's topics has. A log node runs by them, whatever the topic says. */
+    public static final Map<String, String> FIXED_SETTINGS = Map.of(
+            "flush.messages", "1",
+            "unclean.leader.election.enable", "false",
+            "message.timestamp.type", "LogAppendTime",
+            "cleanup.policy", "delete",
+            "retention.ms", "-1",
+            "retention.bytes", "-1",
+            "max.message.bytes", String.valueOf(MAX_BATCH_BYTES));
 
     private final ClusterConfig cluster;
     private final int regionsWithCopies;
@@ -136,16 +147,10 @@ public final class KafkaLayout {
     static Map<String, String> topicSettings(Topic topic, int regions, int copiesPerRegion) {
         // So many copies can't all be in a minority of the regions.
         int inSync = (majority(regions) - 1) * copiesPerRegion + 1;
-        return Map.of(
-                "flush.messages", "1",
-                "min.insync.replicas", String.valueOf(inSync),
-                "unclean.leader.election.enable", "false",
-                "message.timestamp.type", "LogAppendTime",
-                "cleanup.policy", "delete",
-                "retention.ms", "-1",
-                "retention.bytes", "-1",
-                "max.message.bytes", String.valueOf(MAX_BATCH_BYTES),
-                // Space comes back a segment at a time, and a batch topic is only ever deleted whole.
-                "segment.bytes", String.valueOf(topic.kind() == Topic.Kind.BATCH ? 1 << 30 : 128 << 20));
+        Map<String, String> settings = new HashMap<>(FIXED_SETTINGS);
+        settings.put("min.insync.replicas", String.valueOf(inSync));
+        // Space comes back a segment at a time, and a batch topic is only ever deleted whole.
+        settings.put("segment.bytes", String.valueOf(topic.kind() == Topic.Kind.BATCH ? 1 << 30 : 128 << 20));
+        return settings;
     }
 }

@@ -80,7 +80,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 new StandardFaultHandlerFactory(),
                 ServerSocketFactory.INSTANCE);
         voter = config.processRoles().contains(ProcessRole.ControllerRole)
-                ? new BenchingController(shared, KafkaRaftServer.configSchema(), stored._2())
+                ? new BenchingController(shared, new CleanElections(), stored._2())
                 : null;
         metadata = new MetadataWatch(
                 voter != null ? () -> {} : () -> shared.raftManager().raftLog().flush(false));

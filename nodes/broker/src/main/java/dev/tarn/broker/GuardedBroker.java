@@ -1,5 +1,7 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Maps;
+import dev.tarn.log.KafkaLayout;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
@@ -33,12 +36,19 @@ final class GuardedBroker extends BrokerServer {
         /** Called once, just before the logs are opened. */
         void prepareFiles() throws IOException;
 
+        /** How far the log's records are known to be saved. */
+        long savedEnd(UnifiedLog log);
+
         /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
         void checkTruncation(UnifiedLog log, long offset);
 
         /** Whether Kafka may delete the segments that it takes for trimmed or expired. */
         boolean mayDeleteSegments(UnifiedLog log);
     }
+
+    /** Neither can lose a record. Kafka's quorum relies on the second being kept, and regions are counted besides. */
+    private static final Set<String> FREE_SETTINGS =
+            Set.of(TopicConfig.SEGMENT_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
 
     private final OptionalLong wholeSince;
     private final Rules rules;
@@ -81,26 +91,30 @@ final class GuardedBroker extends BrokerServer {
             synchronized (syncer) {
                 if (replication == null) {
                     super.replicaManager().removeMetrics();
-                    replication = new SyncedReplication(this, super.replicaManager(), syncer);
+                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules);
                 }
             }
         }
         return replication;
     }
 
-    /** Where no save can be made without a follower, the {@link Syncer} takes the place of a sync with each append. */
-    private Properties withoutSyncs(String topic, Properties settings) {
-        Properties changed = new Properties();
-        changed.putAll(settings);
-        String inSync = settings.getProperty(
+    /** Tarn's topics run by Tarn's settings, whatever another program has set. */
+    private Properties settings(String topic, Properties asked) {
+        if (!KafkaFiles.isGuarded(topic)) {
+            return asked;
+        }
+        Properties settings = new Properties();
+        settings.putAll(Maps.filterKeys(asked, FREE_SETTINGS::contains));
+        settings.putAll(KafkaLayout.FIXED_SETTINGS);
+        String inSync = asked.getProperty(
                 TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                 String.valueOf(config().getInt(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)));
-        if (KafkaFiles.isGuarded(topic)
-                && Integer.parseInt(inSync.trim()) > 1
+        // Where no save can be made without a follower, the Syncer takes the place of a sync with each append.
+        if (Integer.parseInt(inSync.trim()) > 1
                 && SyncedReplication.hasFollowers(metadataCache().currentImage().topics(), topic)) {
-            changed.setProperty(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE));
+            settings.setProperty(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, String.valueOf(Long.MAX_VALUE));
         }
-        return changed;
+        return settings;
     }
 
     /** For an operator who has given the records up. */
@@ -155,7 +169,7 @@ final class GuardedBroker extends BrokerServer {
             super(
                     config.logDirs().stream().map(File::new).toList(),
                     List.of(),
-                    resource -> withoutSyncs(resource.name(), metadataCache().config(resource)),
+                    resource -> settings(resource.name(), metadataCache().config(resource)),
                     stock.initialDefaultConfig(),
                     new CleanerConfig(config),
                     config.numRecoveryThreadsPerDataDir(),
@@ -203,8 +217,8 @@ final class GuardedBroker extends BrokerServer {
         }
 
         @Override
-        public void updateTopicConfig(String topic, Properties settings, boolean tiered, boolean wasTiered) {
-            super.updateTopicConfig(topic, withoutSyncs(topic, settings), tiered, wasTiered);
+        public void updateTopicConfig(String topic, Properties asked, boolean tiered, boolean wasTiered) {
+            super.updateTopicConfig(topic, settings(topic, asked), tiered, wasTiered);
         }
 
         /** Kafka syncs a new log's files and folder, but not the folder's own entry. */

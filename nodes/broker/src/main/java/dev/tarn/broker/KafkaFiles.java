@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.raft.DynamicVoters;
@@ -37,6 +38,7 @@ import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
 
 /** Kafka's directory, while no broker has it open. */
 final class KafkaFiles {
@@ -152,12 +154,21 @@ final class KafkaFiles {
         for (CopyFolder copy : copies()) {
             lastSegments.put(copy.partition(), copy.segments().getLast().base());
         }
-        checkpoint(LogManager.RECOVERY_POINT_CHECKPOINT_FILE).write(lastSegments);
-        checkpoint(LogManager.LOG_START_OFFSET_CHECKPOINT_FILE)
-                .write(Maps.transformValues(inventory.copies(), Held::start));
-        checkpoint(SAVED_ENDS_FILE).write(Maps.transformValues(inventory.copies(), Held::end));
+        replaceOurs(LogManager.RECOVERY_POINT_CHECKPOINT_FILE, lastSegments);
+        replaceOurs(LogManager.LOG_START_OFFSET_CHECKPOINT_FILE, Maps.transformValues(inventory.copies(), Held::start));
+        replaceOurs(SAVED_ENDS_FILE, Maps.transformValues(inventory.copies(), Held::end));
         // So that Kafka makes each last segment's indexes again.
         Files.deleteIfExists(dir().resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+    }
+
+    private void replaceOurs(String checkpoint, Map<TopicPartition, Long> ours) throws IOException {
+        Map<TopicPartition, Long> all = new HashMap<>(ours);
+        try {
+            all.putAll(Maps.filterKeys(checkpoint(checkpoint).read(), partition -> !isGuarded(partition)));
+        } catch (KafkaStorageException unreadable) {
+            LoggerFactory.getLogger(KafkaFiles.class).warn("{} is damaged, and is made anew", checkpoint);
+        }
+        checkpoint(checkpoint).write(all);
     }
 
     /** For a disk that was last used by a release without inventories. A start that is too low costs nothing. */

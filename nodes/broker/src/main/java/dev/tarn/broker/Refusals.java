@@ -37,11 +37,16 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
+    public long savedEnd(UnifiedLog log) {
+        return node.disk().inventory().savedEnd(log);
+    }
+
+    @Override
     public void checkTruncation(UnifiedLog log, long offset) {
-        if (offset >= log.logEndOffset()) {
+        if (offset >= log.logEndOffset() || !KafkaFiles.isGuarded(log.topicPartition())) {
             return;
         }
-        long savedEnd = node.disk().inventory().savedEnd(log);
+        long savedEnd = savedEnd(log);
         if (offset < savedEnd) {
             TopicPartition partition = log.topicPartition();
             Refusal refusal = new Refusal(kafka.leaderEpoch(partition), offset, savedEnd);
@@ -65,7 +70,7 @@ final class Refusals implements GuardedBroker.Rules {
                 .get(log.topicPartition())
                 .map(Held::start)
                 .orElse(0L);
-        return givenUp >= log.logStartOffset() && log.config().retentionMs < 0 && log.config().retentionSize < 0;
+        return givenUp >= log.logStartOffset();
     }
 
     /** By folder. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
@@ -91,7 +92,8 @@ final class Repairs {
                     .damaged(
                             partition,
                             condition instanceof Condition.Whole ? "it is another topic's" : condition.toString());
-            if (condition instanceof Condition.Damaged(Damage damage) && patch(node, copy, damage, true)) {
+            if (condition instanceof Condition.Damaged(Damage damage)
+                    && patch(node, copy, damage, OptionalInt.empty())) {
                 node.copies().inspect(partition);
             } else if (!vouched || !isHolder(partition)) {
                 setAside(partition);
@@ -102,13 +104,13 @@ final class Repairs {
     }
 
     /** From whichever other copy has the bytes. */
-    static boolean patch(NodeParts node, Copy copy, Damage damage, boolean mustRejoin)
+    static boolean patch(NodeParts node, Copy copy, Damage damage, OptionalInt openSize)
             throws IOException, InterruptedException {
         long savedEnd =
                 node.disk().inventory().get(copy.partition()).map(Held::end).orElse(0L);
         for (NodeConfig source : node.peers().among(copy.replicas())) {
             Optional<CopyPart> part = read(node, source, copy, damage.offset());
-            if (part.isPresent() && damage.patch(part.get(), savedEnd, mustRejoin)) {
+            if (part.isPresent() && damage.patch(part.get(), savedEnd, openSize)) {
                 return true;
             }
         }

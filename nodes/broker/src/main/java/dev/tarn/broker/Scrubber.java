@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -95,8 +96,9 @@ final class Scrubber implements AutoCloseable {
                 now.put(standing, seenBefore + 1);
                 // Only once, since it may simply be down.
                 if (seenBefore == 1) {
+                    long savedEnd = log.highWatermark();
                     List<LogSegment> rest = log.logSegments(offset, Long.MAX_VALUE);
-                    if (!rest.isEmpty() && scrub(log, rest, 0, log.highWatermark())) {
+                    if (!rest.isEmpty() && scrub(log, rest, 0, savedEnd)) {
                         node.health().repaired(log.topicPartition());
                     }
                 }
@@ -133,7 +135,7 @@ final class Scrubber implements AutoCloseable {
             if (!isLive(log, segment)) {
                 return true;
             }
-            if (again.equals(found) && !mend(log.topicPartition(), found)) {
+            if (again.equals(found) && !mend(log.topicPartition(), found, segment.size())) {
                 return false;
             }
             found = again;
@@ -145,12 +147,13 @@ final class Scrubber implements AutoCloseable {
         return kafka.logs().orElse(List.of()).contains(log) && log.logSegments().contains(segment);
     }
 
-    private boolean mend(TopicPartition partition, SegmentScrub found) throws IOException, InterruptedException {
+    private boolean mend(TopicPartition partition, SegmentScrub found, int size)
+            throws IOException, InterruptedException {
         if (found.damage().isPresent()) {
             Damage damage = found.damage().get();
             node.health().damaged(partition, damage.toString());
             Optional<Placement.Copy> copy = kafka.placement().flatMap(placement -> placement.copy(partition));
-            return copy.isPresent() && Repairs.patch(node, copy.get(), damage, false);
+            return copy.isPresent() && Repairs.patch(node, copy.get(), damage, OptionalInt.of(size));
         }
         for (SegmentScrub.IndexFix fix : found.fixes()) {
             node.health().damaged(partition, fix.index().getFileName() + " has wrong entries");

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import kafka.cluster.Partition;
 import kafka.server.BrokerBlockingSender;
 import kafka.server.BrokerServer;
 import kafka.server.RemoteLeaderEndPoint;
@@ -16,6 +17,7 @@ import kafka.server.ReplicaManager;
 import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -26,6 +28,7 @@ import org.apache.kafka.image.TopicDelta;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsDelta;
 import org.apache.kafka.image.TopicsImage;
+import org.apache.kafka.server.HostedPartition;
 import org.apache.kafka.server.PartitionFetchState;
 import org.apache.kafka.server.ReplicaFetch;
 import org.apache.kafka.server.ResultWithPartitions;
@@ -50,9 +53,11 @@ import scala.runtime.BoxedUnit;
  */
 final class SyncedReplication extends ReplicaManager {
     private final Syncer syncer;
+    private final GuardedBroker.Rules rules;
+    private final Time time;
 
     /** Takes over the parts of the stock one, which has not been started. */
-    SyncedReplication(BrokerServer broker, ReplicaManager stock, Syncer syncer) {
+    SyncedReplication(BrokerServer broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules) {
         super(
                 broker.config(),
                 broker.metrics(),
@@ -76,6 +81,8 @@ final class SyncedReplication extends ReplicaManager {
                 stock.directoryEventHandler(),
                 stock.defaultActionQueue());
         this.syncer = syncer;
+        this.rules = rules;
+        time = broker.time();
     }
 
     private static Option<AddPartitionsToTxnManager> transactions(ReplicaManager stock) {
@@ -115,6 +122,17 @@ final class SyncedReplication extends ReplicaManager {
 
     private void configureAgain(String topic) {
         logManager().updateTopicConfig(topic, metadataCache().topicConfig(topic), false, false);
+    }
+
+    @Override
+    public Option<Tuple2<Partition, Object>> getOrCreatePartition(
+            TopicPartition name, TopicsDelta delta, Uuid topicId) {
+        if (!KafkaFiles.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
+            return super.getOrCreatePartition(name, delta, topicId);
+        }
+        Partition partition = new GuardedPartition(name, topicId, time, this);
+        addOnlinePartition(name, partition);
+        return Option.apply(new Tuple2<>(partition, true));
     }
 
     @Override
@@ -205,7 +223,16 @@ final class SyncedReplication extends ReplicaManager {
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
-            return super.fetch(request);
+            Map<TopicPartition, FetchResponseData.PartitionData> answers = super.fetch(request);
+            answers.forEach((partition, answer) -> {
+                FetchRequest.PartitionData asked = next.get(partition);
+                if (asked != null && KafkaFiles.isGuarded(partition)) {
+                    logManager()
+                            .getLog(partition)
+                            .ifPresent(log -> Continuity.enforce(asked, answer, rules.savedEnd(log)));
+                }
+            });
+            return answers;
         }
     }
 }

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Ticker implements AutoCloseable {
     static final long PERIOD_MS = 200;
 
+    private static final int MAX_FAILURES = 3;
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final Disk disk;
@@ -23,7 +24,7 @@ final class Ticker implements AutoCloseable {
     private final UnaryOperator<DiskStamp.Builder> takeStock;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-tick").daemon().factory());
-    private boolean failing;
+    private int failures;
 
     Ticker(Disk disk, LongConsumer tellVoters, UnaryOperator<DiskStamp.Builder> takeStock) {
         this.disk = disk;
@@ -44,12 +45,15 @@ final class Ticker implements AutoCloseable {
                 // A node that waits is still a witness for the others.
                 disk.update(stamp -> stamp);
             }
-            failing = false;
+            failures = 0;
         } catch (IOException | RuntimeException failure) {
-            if (!failing) {
-                LOG.error("Can't write the disk's stamp, so a rollback of this disk might go unnoticed", failure);
+            // A trim or a deletion can get in the way of one.
+            if (++failures == MAX_FAILURES) {
+                LOG.error(
+                        "Can't write the disk's stamp. The node ends, since a loss on this disk would go unseen",
+                        failure);
+                Runtime.getRuntime().halt(1);
             }
-            failing = true;
         }
     }
 

@@ -77,6 +77,19 @@ public final class BatchReader implements Closeable {
         return batch;
     }
 
+    /** As {@link #next}, whatever the batch's offset and epoch. */
+    @Nullable
+    RecordBatch nextAtAnyOffset() throws IOException {
+        long expected = nextOffset;
+        nextOffset = ANY_OFFSET;
+        epoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+        RecordBatch batch = next();
+        if (batch == null) {
+            nextOffset = expected;
+        }
+        return batch;
+    }
+
     /** Reads as far as it can. */
     public BatchReader skipRest() throws IOException {
         RecordBatch batch = next();

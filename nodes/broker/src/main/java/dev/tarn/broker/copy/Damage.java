@@ -7,6 +7,7 @@ import dev.tarn.proto.CopyPart;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.OptionalInt;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -17,11 +18,12 @@ public record Damage(Segment segment, long position, long offset) {
      * Writes another copy's batches over it. Those that both copies know to be saved are the same, byte for byte.
      *
      * @param savedEnd as far as this copy knows its records to be saved
-     * @param mustRejoin refuses unless good records follow the patch. A copy whose end is lost would otherwise look
-     *     whole, though it lacks what it acknowledged last
+     * @param openSize where Kafka takes the segment to end, if it has it open. It would never read what lies beyond.
+     *     Otherwise good records must follow the patch: a copy whose end is lost would look whole, though it lacks what it
+     *     acknowledged last
      * @return whether anything changed
      */
-    public boolean patch(CopyPart part, long savedEnd, boolean mustRejoin) throws IOException {
+    public boolean patch(CopyPart part, long savedEnd, OptionalInt openSize) throws IOException {
         long limit = Segment.list(segment.dir()).stream()
                 .mapToLong(Segment::base)
                 .filter(base -> base > segment.base())
@@ -30,13 +32,16 @@ public record Damage(Segment segment, long position, long offset) {
         long end = offset;
         int bytes = 0;
         for (RecordBatch batch : MemoryRecords.readableRecords(good.duplicate()).batches()) {
-            if (batch.baseOffset() != end || batch.nextOffset() > limit || !batch.isValid()) {
+            if (batch.baseOffset() != end
+                    || batch.nextOffset() > limit
+                    || !batch.isValid()
+                    || position + bytes + batch.sizeInBytes() > openSize.orElse(Integer.MAX_VALUE)) {
                 break;
             }
             end = batch.nextOffset();
             bytes += batch.sizeInBytes();
         }
-        if (bytes == 0 || (mustRejoin && !continuesAt(position + bytes, end))) {
+        if (bytes == 0 || (openSize.isEmpty() && !continuesAt(position + bytes, end))) {
             return false;
         }
         good = good.slice(good.position(), bytes);

@@ -58,11 +58,16 @@ public final class Inspector {
         if (first > start) {
             return new Condition.Lacking("its oldest segment is missing");
         }
-        List<Segment> kept = folder.segmentsFrom(start);
-        for (Segment trimmed : segments.subList(0, segments.size() - kept.size())) {
-            trimmed.delete();
+        if (held.isPresent()) {
+            TrimmedGap.skip(folder.segmentsFrom(start).getFirst(), held.get());
         }
-        TrimEraser.erase(kept.getFirst(), start, _ -> {});
+        Segment kept = folder.segmentsFrom(start).getFirst();
+        for (Segment trimmed : segments) {
+            if (trimmed.base() < kept.base()) {
+                trimmed.delete();
+            }
+        }
+        TrimEraser.erase(kept, start, _ -> {});
 
         Condition found = checkSegments(topicId.get(), start, false);
         if (found instanceof Condition.Whole whole && !epochsAreRight(start, whole.end())) {

@@ -70,6 +70,9 @@ public record SegmentScrub(Optional<Damage> damage, List<IndexFix> fixes) {
                     times.allow(ByteBuffer.allocate(times.width).putLong(latest).putInt(last));
                 }
             }
+            if (Math.max(start, reader.nextOffset()) < end) {
+                return new SegmentScrub(Optional.of(reader.damage()), List.of());
+            }
         }
         List<IndexFix> fixes = new ArrayList<>(offsets.fixes(false));
         fixes.addAll(times.fixes(finished));

@@ -3,9 +3,13 @@ package dev.tarn.broker.supervisor;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import kafka.server.ControllerServer;
 import kafka.server.SharedServer;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.controller.Controller;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.KafkaConfigSchema;
@@ -50,6 +54,12 @@ public final class BenchingController extends ControllerServer {
                     && arguments[1] instanceof BrokerHeartbeatRequestData heartbeat
                     && benched.contains(heartbeat.brokerId())) {
                 heartbeat.setWantFence(true);
+            }
+            if (method.getName().equals("electLeaders")
+                    && arguments[1] instanceof ElectLeadersRequestData election
+                    && election.electionType() == ElectionType.UNCLEAN.value) {
+                return CompletableFuture.failedFuture(new PolicyViolationException(
+                        "Tarn's log elects no copy that may lack saved records. See `tarn log override`"));
             }
             try {
                 return method.invoke(stock, arguments);

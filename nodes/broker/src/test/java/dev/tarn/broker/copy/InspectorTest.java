@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Files that Kafka wrote, and what is made of them once they are damaged. */
 class InspectorTest {
@@ -91,7 +94,8 @@ class InspectorTest {
             Files.write(file, bytes);
 
             Condition condition = Inspector.inspect(copy, Optional.of(HELD));
-            if (condition instanceof Condition.Damaged(Damage damage) && damage.patch(part(damage), END, true)) {
+            if (condition instanceof Condition.Damaged(Damage damage)
+                    && damage.patch(part(damage), END, OptionalInt.empty())) {
                 condition = Inspector.inspect(copy, Optional.of(HELD));
             }
             if (!(condition instanceof Condition.Whole)) {
@@ -110,12 +114,13 @@ class InspectorTest {
         List<LogSegment> segments = log.logSegments();
         for (LogSegment segment : segments) {
             boolean finished = !segment.equals(segments.getLast());
-            SegmentScrub found = SegmentScrub.of(segment, 0, END, finished, _ -> {});
+            long end = finished ? segments.get(segments.indexOf(segment) + 1).baseOffset() : END;
+            SegmentScrub found = SegmentScrub.of(segment, 0, end, finished, _ -> {});
             for (SegmentScrub.IndexFix fix : found.fixes()) {
                 fix.apply();
             }
             if (found.damage().isPresent()) {
-                assertThat(found.damage().get().patch(part(found.damage().get()), END, false))
+                assertThat(found.damage().get().patch(part(found.damage().get()), END, OptionalInt.of(segment.size())))
                         .isTrue();
             }
         }
@@ -152,7 +157,7 @@ class InspectorTest {
             Path file = cut.segments().get(index).file();
             Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 500));
             Condition.Damaged damaged = (Condition.Damaged) Inspector.inspect(cut, Optional.of(HELD));
-            assertThat(damaged.damage().patch(part(damaged.damage()), END, true))
+            assertThat(damaged.damage().patch(part(damaged.damage()), END, OptionalInt.empty()))
                     .as("a lost end can't be patched")
                     .isFalse();
         }
@@ -187,6 +192,45 @@ class InspectorTest {
                 .isEqualTo(new Condition.Whole(HELD.topicId(), 70, END));
         try (UnifiedLog log = open(copy, last.base())) {
             assertThat(log.logEndOffset()).isEqualTo(END);
+        }
+    }
+
+    /** As an earlier release left a follower that truncated to a trim inside a batch. */
+    @ParameterizedTest
+    @CsvSource({"60, 0, 0", "60, 3, 0", "70, 0, 0", "70, 3, 0", "70, 3, 3", "70, 3, 6"})
+    void aGapBelowTheTrimIsNoDamage(long truncatedBatch, int laterBatches, int laterTrim) throws Exception {
+        CopyFolder copy = copy();
+        long gapEnd = truncatedBatch + 1;
+        try (UnifiedLog log = open(copy, 0)) {
+            log.truncateTo(gapEnd);
+            for (int i = 0; i < laterBatches; i++) {
+                SimpleRecord record = new SimpleRecord(2000, new byte[20]);
+                log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, record, record), 9);
+            }
+        }
+        Held held = new Held(HELD.topicId(), gapEnd + laterTrim, gapEnd + 2L * laterBatches);
+        assertThat(Inspector.inspect(copy, Optional.of(held)))
+                .isEqualTo(new Condition.Whole(held.topicId(), held.start(), held.end()));
+        try (UnifiedLog log = open(copy, copy.segments().getLast().base())) {
+            assertThat(log.logEndOffset()).isEqualTo(held.end());
+            assertThat(SegmentScrub.of(log.activeSegment(), held.start(), held.end(), false, _ -> {})
+                            .damage())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aScrubSeesThatASegmentEndsTooSoon() throws Exception {
+        try (UnifiedLog log = open(copy(), 0)) {
+            log.truncateTo(END - 2);
+            Damage hole = SegmentScrub.of(log.activeSegment(), 0, END, false, _ -> {})
+                    .damage()
+                    .orElseThrow();
+            assertThat(hole.offset()).isEqualTo(END - 2);
+            assertThat(hole.patch(
+                            part(hole), END, OptionalInt.of(log.activeSegment().size())))
+                    .as("Kafka would never read the patch")
+                    .isFalse();
         }
     }
 

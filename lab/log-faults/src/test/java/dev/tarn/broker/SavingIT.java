@@ -1,0 +1,241 @@
+package dev.tarn.broker;
+
+import static dev.tarn.broker.LogCluster.eventually;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.broker.copy.BatchReader;
+import dev.tarn.broker.copy.Segment;
+import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a log node holds to by itself, with no controller. Nodes 0 and 3 are in east, and 3 and 4 have no vote. */
+@Timeout(300)
+@Tag("long")
+class SavingIT {
+    private static final int[] ALL = {0, 1, 2, 3, 4};
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private static Path root;
+
+    private static LogCluster cluster;
+    private static Log log;
+    private static Admin admin;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LogCluster(root, ALL.length);
+        cluster.start(ALL);
+        cluster.awaitReady(ALL);
+        log = new KafkaLog(cluster.config, "east");
+        admin = new KafkaClients(cluster.config).admin();
+    }
+
+    @BeforeEach
+    void awaitAll() {
+        eventually(
+                "no broker is fenced",
+                () -> admin.describeCluster().nodes().get().size() == ALL.length);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        log.close();
+        admin.close(Duration.ZERO);
+    }
+
+    @Test
+    void oneRegionSavesNothingByItself() throws Exception {
+        Sample twoInEast = new Sample(cluster, 3, 0, 4);
+        Sample lowered = new Sample(cluster, 3, 4);
+        set(lowered, "min.insync.replicas", "1");
+        List<Sample> samples = List.of(twoInEast, lowered);
+        cluster.signal("STOP", 4);
+        try {
+            List<CompletableFuture<Long>> appends = samples.stream()
+                    .map(sample -> log.append(sample.topic, 0, Sample.value(0)))
+                    .toList();
+            cluster.awaitInSync(twoInEast.topic, 2);
+            cluster.awaitInSync(lowered.topic, 1);
+            Thread.sleep(1_500);
+            assertThat(appends).as("saved in east").noneMatch(append -> append.state() == Future.State.SUCCESS);
+        } finally {
+            cluster.signal("CONT", 4);
+        }
+        samples.forEach(SavingIT::append);
+    }
+
+    /** A compacted topic would refuse a record without a key, and erase those that it has. */
+    @Test
+    void aTopicRunsByTarnsSettings() throws Exception {
+        Sample sample = new Sample(cluster, 0, 1, 2);
+        set(sample, "cleanup.policy", "compact");
+        set(sample, "max.message.bytes", "100");
+        Thread.sleep(1_000);
+        assertThat(log.append(sample.topic, 0, Sample.value(0))).succeedsWithin(Duration.ofSeconds(30));
+        sample.assertReadable("east", 0);
+    }
+
+    @Test
+    void neitherASettingNorACommandElectsACopyThatIsBehind() throws Exception {
+        Sample sample = new Sample(cluster, 3, 2, 4);
+        set(sample, "unclean.leader.election.enable", "true");
+        cluster.stopCleanly(4);
+        cluster.awaitInSync(sample.topic, 2);
+        append(sample);
+        cluster.stopCleanly(2, 3);
+        try {
+            cluster.start(4);
+            eventually(
+                    "it is back",
+                    () -> admin.describeCluster().nodes().get().stream()
+                            .anyMatch(broker -> broker.port()
+                                    == cluster.config.nodes().get(4).port()));
+            assertThat(admin.electLeaders(ElectionType.UNCLEAN, Set.of(sample.partition))
+                            .all())
+                    .failsWithin(LogCluster.PATIENCE)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(PolicyViolationException.class);
+            assertThat(cluster.describe(sample.topic).getFirst().isr()).isEmpty();
+        } finally {
+            cluster.start(2, 3);
+            cluster.awaitReady(ALL);
+        }
+    }
+
+    @Test
+    void aTrimAmongAFollowersUnsavedRecordsLeavesNoGap() throws Exception {
+        Sample inside = new Sample(cluster, 3, 1, 2);
+        Sample atTheEnd = new Sample(cluster, 3, 1, 2);
+        cluster.stopCleanly(3);
+        for (Sample sample : List.of(inside, atTheEnd)) {
+            SimpleRecord[] unsaved = Stream.generate(() -> new SimpleRecord(new byte[1]))
+                    .limit(sample == inside ? 20 : 5)
+                    .toArray(SimpleRecord[]::new);
+            int epoch = sample.copy(3).epochAt(Sample.RECORDS - 1);
+            try (FileChannel file =
+                    FileChannel.open(sample.copy(3).segments().getLast().file(), APPEND)) {
+                Utils.writeFully(
+                        file,
+                        MemoryRecords.withRecords(Sample.RECORDS, Compression.NONE, epoch, unsaved)
+                                .buffer());
+            }
+            appendOneBatch(sample, 10);
+            admin.deleteRecords(Map.of(sample.partition, RecordsToDelete.beforeOffset(Sample.RECORDS + 5)))
+                    .all()
+                    .get();
+        }
+        cluster.start(3);
+        for (Sample sample : List.of(inside, atTheEnd)) {
+            append(sample);
+            cluster.awaitInSync(sample.topic, 3);
+            Segment last = sample.copy(3).segments().getLast();
+            try (BatchReader reader = last.read().skipRest()) {
+                assertThat(reader.nextOffset()).isGreaterThan(Sample.RECORDS + 10);
+            }
+        }
+    }
+
+    @Test
+    void aFollowerTakesNoBatchWhoseOffsetIsWrong() throws Exception {
+        Sample last = new Sample(cluster, 0, 1, 2);
+        Sample notLast = new Sample(cluster, 0, 1, 2);
+        cluster.signal("STOP", 2);
+        try {
+            Map<Sample, Long> wrongAt = new HashMap<>();
+            for (Sample sample : List.of(last, notLast)) {
+                cluster.awaitInSync(sample.topic, 2);
+                append(sample);
+                wrongAt.put(
+                        sample, Files.size(sample.copy(0).segments().getLast().file()));
+                append(sample);
+            }
+            append(notLast);
+            for (var wrong : wrongAt.entrySet()) {
+                Sample.flip(wrong.getKey().copy(0).segments().getLast().file(), wrong.getValue() + 5, 4);
+            }
+        } finally {
+            cluster.signal("CONT", 2);
+        }
+        for (Sample sample : List.of(last, notLast)) {
+            sample.awaitCopiesEqual(sample.bytes(1));
+            cluster.awaitInSync(sample.topic, 3);
+        }
+    }
+
+    @Test
+    void aNodeThatCantWriteItsStampEnds() throws Exception {
+        Path obstacle = cluster.dir(4).resolve("stamp.next");
+        eventually("the stamp is blocked", () -> Files.exists(Files.createDirectories(obstacle.resolve("x"))));
+        try {
+            eventually("it has ended", () -> !cluster.isAlive(4));
+        } finally {
+            cluster.kill(4);
+            Utils.delete(obstacle.toFile());
+            cluster.start(4);
+            cluster.awaitReady(4);
+        }
+    }
+
+    private static void append(Sample sample) {
+        eventually(
+                "a record is saved",
+                () -> log.append(sample.topic, 0, Sample.value(0)).get() > 0);
+    }
+
+    private static void appendOneBatch(Sample sample, int records) {
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", cluster.config.nodes().getFirst().address(), "linger.ms", 60_000);
+        try (Producer<byte[], byte[]> producer =
+                new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int i = 0; i < records; i++) {
+                producer.send(new ProducerRecord<>(sample.partition.topic(), 0, null, new byte[1]));
+            }
+        }
+    }
+
+    private static void set(Sample sample, String setting, String value) throws Exception {
+        admin.incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, sample.partition.topic()),
+                        List.of(new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
+    }
+}
