@@ -59,6 +59,11 @@ public final class Admin {
         return control.state();
     }
 
+    /** Completes with a state that is proven to have every change from before the call, or times out: UNAVAILABLE. */
+    public CompletableFuture<ClusterState> currentState(Duration timeout) {
+        return control.current(timeout.toMillis());
+    }
+
     /** Completes with a state that meets the condition. Fails with what that throws, or times out: UNAVAILABLE. */
     public CompletableFuture<ClusterState> awaitState(Predicate<ClusterState> condition, Duration timeout) {
         return control.await(condition, timeout.toMillis());

@@ -110,11 +110,11 @@ final class BatchGet {
         return batch.keys.length == 1 && request.view() == null && heldVersion == 0;
     }
 
-    /** Whether its answer would suit the other in every way, and come in time. Both read a single value. */
+    /** Whether its answer would suit the other in every way, and come in time. A later version may be a canary. */
     boolean canAnswer(BatchGet later) {
         return route == later.route
                 && deadlineMs <= later.deadlineMs
-                && read.version() >= later.read.version()
+                && read.version() == later.read.version()
                 && batch.versionFloor >= later.batch.versionFloor
                 && batch.freshFromMs >= later.batch.freshFromMs
                 && batch.minPositions[0] >= later.batch.minPositions[0]

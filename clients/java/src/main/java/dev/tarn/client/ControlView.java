@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlView {
     private static final long SYNC_TIMEOUT_MS = 500;
     private static final long CATCH_UP_TIMEOUT_MS = 3000;
+    private static final long PROOF_POLL_MS = 50;
     private static final int SYNC_SOURCES = 3;
 
     final StateFollower follower;
@@ -98,6 +99,28 @@ final class ControlView {
         CompletableFuture<ClusterState> synced = lifetime.bound(joinNextSync().copy());
         Loop.Timer timer = loop.schedule(timeoutMs, () -> synced.complete(state()));
         return synced.whenComplete((state, failure) -> timer.cancel());
+    }
+
+    /** See {@link Admin#currentState}. The proof is a later heartbeat in the control log, so it takes about a second. */
+    CompletableFuture<ClusterState> current(long timeoutMs) {
+        long askedMs = loop.nowMs();
+        CompletableFuture<ClusterState> current = lifetime.bound(new CompletableFuture<>());
+        loop.execute(() -> prove(askedMs, askedMs + timeoutMs, current));
+        return current;
+    }
+
+    private void prove(long askedMs, long deadlineMs, CompletableFuture<ClusterState> current) {
+        if (follower.freshness().asOfMs() > askedMs) {
+            current.complete(state());
+        } else if (loop.nowMs() >= deadlineMs) {
+            current.completeExceptionally(new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "No node in reach has a current control state: the controllers or the log are down, or this"
+                            + " region is cut off"));
+        } else if (!current.isDone()) {
+            follower.refresh();
+            loop.schedule(PROOF_POLL_MS, () -> prove(askedMs, deadlineMs, current));
+        }
     }
 
     /** Callers share the next round, since the running one may have been answered before they came. */

@@ -52,7 +52,7 @@ final class Delivery {
             } else {
                 awaitCoding(request, route, batch, answers, batch.partitions[compressed]);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             request.fail(e);
         }
     }

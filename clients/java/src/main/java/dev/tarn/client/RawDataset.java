@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.get.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A dataset's keys and values as bytes: the way to use a dataset of opaque bytes, and the stored form of a dataset of
- * records. A blocking write throws unless all of it is saved; an async one reports its outcome in the result. Don't
- * change a key's array while a read of it is under way.
+ * records. A blocking write throws unless all of it is saved; an async one reports its outcome in the result. Keys are
+ * copied, so the caller may use its lists and arrays again.
  */
 public final class RawDataset {
     private final String name;
@@ -42,26 +43,26 @@ public final class RawDataset {
     }
 
     public ReadResult<byte[]> getAll(List<byte[]> keys, ReadOptions options) {
-        return reader.readBlocking(name, dataset -> keys, null, options);
+        return reader.readBlocking(name, own(keys), null, options);
     }
 
     public CompletableFuture<ReadResult<byte[]>> getAllAsync(List<byte[]> keys, ReadOptions options) {
-        return getAllAsync(dataset -> keys, null, options);
+        return reader.read(name, own(keys), null, options);
     }
 
     /** Like {@link #getAll}, without copying each value to an array of its own. Close the result. */
     public ValueViews getViews(List<byte[]> keys, ReadOptions options) {
-        return reader.viewsBlocking(name, dataset -> keys, options);
+        return reader.viewsBlocking(name, own(keys), options);
     }
 
     public CompletableFuture<ValueViews> getViewsAsync(List<byte[]> keys, ReadOptions options) {
-        return getViewsAsync(dataset -> keys, null, options);
+        return reader.read(name, own(keys), null, options, Function.identity());
     }
 
     /** The parameters are as for {@link #getAllAsync(Function, View, ReadOptions)}. */
     public CompletableFuture<ValueViews> getViewsAsync(
             Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
-        return reader.read(name, keys, view, options, Function.identity());
+        return reader.read(name, keys.andThen(RawDataset::copy), view, options, Function.identity());
     }
 
     /**
@@ -72,7 +73,19 @@ public final class RawDataset {
      */
     public CompletableFuture<ReadResult<byte[]>> getAllAsync(
             Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {
-        return reader.read(name, keys, view, options);
+        return reader.read(name, keys.andThen(RawDataset::copy), view, options);
+    }
+
+    /** A read outlives a caller that was interrupted, and may answer other callers and fill the cache. */
+    private static Function<Dataset, List<byte[]>> own(List<byte[]> keys) {
+        List<byte[]> copy = copy(keys);
+        return dataset -> copy;
+    }
+
+    private static List<byte[]> copy(List<byte[]> keys) {
+        List<byte[]> copy = new ArrayList<>(keys.size());
+        keys.forEach(key -> copy.add(key.clone()));
+        return copy;
     }
 
     public void put(byte[] key, byte[] value) {

@@ -83,6 +83,15 @@ final class Read implements Runnable, ReadLimit.Applicant {
 
     /** Does what follows from the latest event, and returns the number of parts sent. */
     private int advance(long nowMs) {
+        try {
+            return step(nowMs);
+        } catch (RuntimeException | Error e) {
+            fail(e, nowMs);
+            return 0;
+        }
+    }
+
+    private int step(long nowMs) {
         if (get.read().complete()) {
             finish(nowMs);
             return 0;
@@ -100,13 +109,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
             reader.restart(request);
             return 0;
         }
-        List<Part> parts;
-        try {
-            parts = get.next(latest, nowMs);
-        } catch (RuntimeException e) {
-            fail(e, nowMs);
-            return 0;
-        }
+        List<Part> parts = get.next(latest, nowMs);
         if (get.read().complete()) {
             // It has settled for a stale answer, or moved to a version of which the cache has every key.
             finish(nowMs);
@@ -161,7 +164,12 @@ final class Read implements Runnable, ReadLimit.Applicant {
         timerAtMs = Long.MAX_VALUE;
         if (!ended) {
             long nowMs = lane.nowMs();
-            get.onTimer(nowMs);
+            try {
+                get.onTimer(nowMs);
+            } catch (RuntimeException | Error e) {
+                fail(e, nowMs);
+                return;
+            }
             advance(nowMs);
         }
     }
@@ -173,7 +181,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
             } else {
                 get.onFailure(origin, part, failure, nowMs);
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             fail(e, nowMs);
             return;
         }
@@ -187,18 +195,25 @@ final class Read implements Runnable, ReadLimit.Applicant {
         Queue<Read> followers = takeFollowers(nowMs);
         for (Read follower = followers.poll(); follower != null; follower = followers.poll()) {
             follower.end(nowMs);
-            reader.delivery.deliver(follower.request, get.route(), follower.get.batch, answers.detached());
+            try {
+                reader.delivery.deliver(follower.request, get.route(), follower.get.batch, answers.detached());
+            } catch (RuntimeException | Error e) {
+                follower.request.fail(e);
+            }
         }
         reader.delivery.deliver(request, get.route(), get.batch, answers);
     }
 
-    private void fail(RuntimeException failure, long nowMs) {
+    private void fail(Throwable failure, long nowMs) {
         end(nowMs);
         dismissFollowers(nowMs);
         request.fail(failure);
     }
 
     private void end(long nowMs) {
+        if (ended) {
+            return;
+        }
         ended = true;
         cancelTimer();
         for (Call call : calls) {

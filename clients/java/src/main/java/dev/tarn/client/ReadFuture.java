@@ -6,16 +6,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /**
  * A read's result, or a stage chained to it. A network thread may not wait for one: it could be the thread that has to
  * receive the reply and to notice the timeout, and would wait for ever.
  */
-final class ReadFuture<T> extends CompletableFuture<T> {
-    private final Reader reader;
+public final class ReadFuture<T> extends CompletableFuture<T> {
+    private final BooleanSupplier onOwnThread;
 
-    ReadFuture(Reader reader) {
-        this.reader = reader;
+    /** @param onOwnThread whether the current thread is one that the read may need */
+    public ReadFuture(BooleanSupplier onOwnThread) {
+        this.onOwnThread = onOwnThread;
     }
 
     static TarnException waitRefused() {
@@ -27,7 +29,7 @@ final class ReadFuture<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new ReadFuture<>(reader);
+        return new ReadFuture<>(onOwnThread);
     }
 
     @Override
@@ -49,7 +51,7 @@ final class ReadFuture<T> extends CompletableFuture<T> {
     }
 
     private void checkMayWait() {
-        if (!isDone() && reader.isOnALane()) {
+        if (!isDone() && onOwnThread.getAsBoolean()) {
             throw waitRefused();
         }
     }

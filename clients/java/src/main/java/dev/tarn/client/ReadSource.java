@@ -28,6 +28,9 @@ public interface ReadSource {
         return read(dataset, keys, view, options).thenApply(result -> shape.apply(ValueViews.of(result)));
     }
 
+    /** Whether the current thread is one that reads need, and so must not wait for one. */
+    boolean isOwnThread();
+
     /** Waits for the result. A source may put the waiting thread to work. */
     default ReadResult<byte[]> readBlocking(
             String dataset, Function<Dataset, List<byte[]>> keys, @Nullable View view, ReadOptions options) {

@@ -91,12 +91,12 @@ final class Reader implements ReadSource {
                 options,
                 nowMs + options.timeout().toMillis(),
                 shape,
-                new ReadFuture<>(this),
+                new ReadFuture<>(this::isOwnThread),
                 metersOf(name),
                 loop.nowNanos());
         if (options.cache() != null && options.cache().owner != this) {
             request.fail(new TarnException(ErrorCode.INVALID, "The cache is another client's"));
-        } else if (blocking && isOnALane()) {
+        } else if (blocking && isOwnThread()) {
             request.fail(ReadFuture.waitRefused());
         } else {
             start(request, nowMs, false, blocking);
@@ -119,13 +119,14 @@ final class Reader implements ReadSource {
         return byDataset;
     }
 
-    boolean isOnALane() {
+    @Override
+    public boolean isOwnThread() {
         for (ReadLane lane : lanes) {
             if (lane.lane.isCurrent()) {
                 return true;
             }
         }
-        return false;
+        return loop.isCurrent();
     }
 
     void restart(ReadRequest<?> request) {

@@ -2,6 +2,7 @@ package dev.tarn.client;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -10,7 +11,9 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.records.ValueReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,8 +132,31 @@ public final class RecordDataset {
     }
 
     private Function<Dataset, List<byte[]>> encoder(List<?> keys, @Nullable View wanted) {
-        List<?> copy = new ArrayList<>(keys);
+        List<Object> copy = new ArrayList<>(keys);
+        copy.replaceAll(RecordDataset::own);
         return dataset -> encode(copy, wanted, codec(dataset));
+    }
+
+    /** The caller may use its arrays, buffers and lists again while the read is under way. */
+    private static Object own(Object key) {
+        if (key instanceof byte[] bytes) {
+            return bytes.clone();
+        }
+        if (key instanceof ByteBuffer bytes) {
+            return ByteString.copyFrom(bytes.duplicate()).toByteArray();
+        }
+        if (key instanceof Utf8 text) {
+            return new Utf8(text);
+        }
+        if (key instanceof CharSequence text) {
+            return text.toString();
+        }
+        if (key instanceof Object[] parts) {
+            return own(Arrays.asList(parts));
+        }
+        return key instanceof List<?> parts
+                ? parts.stream().map(RecordDataset::own).toList()
+                : key;
     }
 
     private static List<byte[]> encode(List<?> keys, @Nullable View wanted, DatasetCodec codec) {

@@ -83,9 +83,7 @@ public final class ValueViews implements AutoCloseable {
 
     /** The value of the key at this index as a read-only buffer, or null if it is absent. A compressed one is decoded anew. */
     public @Nullable ByteBuffer get(int index) {
-        if (closed) {
-            throw new IllegalStateException("The values were closed");
-        }
+        checkOpen();
         int key = keyAt(Objects.checkIndex(index, size()));
         if (frames != null && frames[key] != null) {
             return ByteBuffer.wrap(coding.decode(frames[key])).asReadOnlyBuffer();
@@ -123,6 +121,7 @@ public final class ValueViews implements AutoCloseable {
 
     /** Gives each value an array of its own, and closes this. Those that are compressed are decoded when first taken. */
     public ReadResult<byte[]> toArrays() {
+        checkOpen();
         byte[][] copies = new byte[size()][];
         for (int index = 0; index < copies.length; index++) {
             int key = keyAt(index);
@@ -142,6 +141,12 @@ public final class ValueViews implements AutoCloseable {
             byte[] frame = frames[order == null ? index : order[index]];
             return frame == null ? plain[index] : coding.decode(frame);
         };
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("The values were closed");
+        }
     }
 
     private int keyAt(int index) {

@@ -54,6 +54,8 @@ final class WriteQueue {
         @Nullable
         EncodedWrites encoded();
 
+        Writer.Way way();
+
         /** Whether it is encoded, and its dataset is open for all that it holds. If not, it must be prepared. */
         boolean isReady();
 
@@ -83,6 +85,9 @@ final class WriteQueue {
     private static final class Lane {
         final String dataset;
         final Map<Integer, Long> sentByPartition = new HashMap<>();
+        /** By partition, the way that its sent writes took. */
+        final Map<Integer, Writer.Way> ways = new HashMap<>();
+
         final List<CompletableFuture<Void>> awaitingRoom = new ArrayList<>();
         Deque<Waiter> waiters = new ArrayDeque<>();
         long sentBytes;
@@ -147,10 +152,10 @@ final class WriteQueue {
             if (!fits && isShedding(lane)) {
                 return shed(lane);
             }
-            if (!fits || lane.advancing) {
+            if (!fits || lane.advancing || couldOvertake(lane, batch, writes)) {
                 return enqueue(lane, batch, bytes);
             }
-            take(lane, writes);
+            take(lane, batch, writes);
         }
         return send(lane, batch, writes);
     }
@@ -238,12 +243,15 @@ final class WriteQueue {
         }
         boolean failed = prepared.isCompletedExceptionally();
         boolean shedsBacklog = isShedding(lane) && lane.waiters.size() > 1;
-        if (failed || (!shedsBacklog && fits(lane, prepared.join()))) {
+        if (failed
+                || (!shedsBacklog
+                        && fits(lane, prepared.join())
+                        && !couldOvertake(lane, first.batch, prepared.join()))) {
             lane.waiters.remove();
             lane.waitingBytes -= first.bytes;
             waitingBytes -= first.bytes;
             if (!failed) {
-                take(lane, prepared.join());
+                take(lane, first.batch, prepared.join());
             }
             return failed ? Step.FAIL : Step.SEND;
         }
@@ -268,8 +276,20 @@ final class WriteQueue {
         return sentBytes <= SENT_BYTES || lane.sentBytes <= OWN_BYTES;
     }
 
-    private void take(Lane lane, EncodedWrites writes) {
+    /** Nothing orders the writes of two connections, so those of one end before another's are sent. */
+    private static boolean couldOvertake(Lane lane, Batch batch, EncodedWrites writes) {
+        for (int partition : writes.partitions) {
+            if (!batch.way().equals(lane.ways.getOrDefault(partition, batch.way()))
+                    && lane.sentByPartition.getOrDefault(partition, 0L) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void take(Lane lane, Batch batch, EncodedWrites writes) {
         for (int i = 0; i < writes.records.length; i++) {
+            lane.ways.put(writes.partitions[i], batch.way());
             count(lane, writes.partitions[i], writes.bytes(i));
         }
     }

@@ -1,6 +1,5 @@
 package dev.tarn.client;
 
-import dev.tarn.log.Log;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -17,16 +16,16 @@ import java.util.function.Function;
 public final class WriteSequence implements AutoCloseable {
     private final String name;
     private final Writer writer;
-    private final Log log;
+    private final Writer.Way way;
     /** Batches that reached the log. One that is refused on the way stops the count, and so all after it. */
     private final AtomicLong sent = new AtomicLong();
 
     private long submitted;
 
-    WriteSequence(String name, Writer writer, Log log) {
+    WriteSequence(String name, Writer writer, Writer.Way way) {
         this.name = name;
         this.writer = writer;
-        this.log = log;
+        this.way = way;
     }
 
     /** As {@link RawDataset#room}. */
@@ -38,7 +37,7 @@ public final class WriteSequence implements AutoCloseable {
     public CompletableFuture<WriteResult> writeAsync(Function<Dataset, List<Write>> writes) {
         long number = submitted++;
         return writer.write(
-                name, writes.andThen(WriteSequence::notEmpty), () -> sent.compareAndSet(number, number + 1), log);
+                name, writes.andThen(WriteSequence::notEmpty), () -> sent.compareAndSet(number, number + 1), way);
     }
 
     /** An empty batch would pass those that are queued, and miss its turn. */
@@ -56,6 +55,6 @@ public final class WriteSequence implements AutoCloseable {
     /** Wait for the writes first, or their outcome may be unknown. */
     @Override
     public void close() {
-        log.close();
+        way.log().close();
     }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -38,12 +39,17 @@ final class Writer {
             Function<Dataset, List<Write>> encoder,
             @Nullable Session session,
             BooleanSupplier inTurn,
-            Log log) {}
+            Way way) {}
+
+    /** A connection to the log, which keeps the order only of its own writes. A sequence has a {@link WindowOrder}. */
+    record Way(Log log, @Nullable WindowOrder order) {}
 
     private static final int PACKERS = 64;
 
     private final Loop loop;
     private final Log log;
+    private final Way plain;
+    private final Lifetime lifetime;
     private final ControlView control;
     private final Commands commands;
     private final Handover handover;
@@ -57,6 +63,8 @@ final class Writer {
         this.handover = handover;
         this.loop = loop;
         this.log = log;
+        this.lifetime = lifetime;
+        plain = new Way(log, null);
         this.control = control;
         this.commands = commands;
         queue = new WriteQueue(loop, lifetime, Runtime.getRuntime().maxMemory());
@@ -64,17 +72,17 @@ final class Writer {
 
     CompletableFuture<WriteResult> write(
             String name, List<Schema> schemas, Function<Dataset, List<Write>> encoder, @Nullable Session session) {
-        return submit(new Request(name, schemas, encoder, session, () -> true, log));
+        return submit(new Request(name, schemas, encoder, session, () -> true, plain));
     }
 
     /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
     CompletableFuture<WriteResult> write(
-            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Log via) {
+            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way via) {
         return submit(new Request(name, List.of(), encoder, null, inTurn, via));
     }
 
     WriteSequence sequence(String name) {
-        return new WriteSequence(name, this, log.haltingOnFailure());
+        return new WriteSequence(name, this, new Way(log.haltingOnFailure(), new WindowOrder(loop, lifetime)));
     }
 
     private CompletableFuture<WriteResult> submit(Request request) {
@@ -177,22 +185,24 @@ final class Writer {
                 && (States.upgraded(control.state()) || !writes.needsUpgrade());
     }
 
-    private static CompletableFuture<Long> append(Log log, Topic topic, EncodedWrites writes, int index) {
+    private static CompletableFuture<Long> append(Way way, Topic topic, EncodedWrites writes, int index) {
         StreamRecord record = writes.writes.get(index).record();
-        if (!record.hasWindow()) {
-            return log.append(topic, writes.partitions[index], writes.records[index]);
+        int partition = writes.partitions[index];
+        if (way.order == null && !record.hasWindow()) {
+            return way.log.append(topic, partition, writes.records[index]);
         }
-        return log.appendTimed(topic, writes.partitions[index], writes.records[index])
-                .thenApply(saved -> {
-                    if (!AppendWindows.admit(record, saved.appendTimeMs())) {
-                        throw new TarnException(
-                                ErrorCode.UNAVAILABLE,
-                                "The write doesn't count: the log took it at "
-                                        + Instant.ofEpochMilli(saved.appendTimeMs())
-                                        + ", outside its window. It was held up, or this machine's clock is off");
-                    }
-                    return saved.offset();
-                });
+        Supplier<CompletableFuture<Log.Saved>> append =
+                () -> way.log.appendTimed(topic, partition, writes.records[index]);
+        return (way.order == null ? append.get() : way.order.append(partition, record, append)).thenApply(saved -> {
+            if (!AppendWindows.admit(record, saved.appendTimeMs())) {
+                throw new TarnException(
+                        ErrorCode.UNAVAILABLE,
+                        "The write doesn't count: the log took it at "
+                                + Instant.ofEpochMilli(saved.appendTimeMs())
+                                + ", outside its window. It was held up, or this machine's clock is off");
+            }
+            return saved.offset();
+        });
     }
 
     private CompletableFuture<Void> join(Session session, Dataset dataset, int partition, long position) {
@@ -214,7 +224,7 @@ final class Writer {
             int partition = writes.partitions[i];
             int index = i;
             CompletableFuture<Long> appended =
-                    refusal == null ? append(request.log(), topic, writes, i) : CompletableFuture.failedFuture(refusal);
+                    refusal == null ? append(request.way(), topic, writes, i) : CompletableFuture.failedFuture(refusal);
             CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
             CompletableFuture<?> done = session == null
                     ? saved
@@ -242,6 +252,11 @@ final class Writer {
         @Override
         public @Nullable EncodedWrites encoded() {
             return encoded;
+        }
+
+        @Override
+        public Way way() {
+            return request.way();
         }
 
         @Override

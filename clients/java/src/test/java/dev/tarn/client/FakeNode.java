@@ -40,6 +40,9 @@ final class FakeNode {
 
     boolean serving = true;
     long knownVersion = 1;
+    /** It holds this one too, though it is not current. */
+    long canaryVersion = -1;
+
     long oldestVersion = 0;
     long newestHeldVersion = Long.MAX_VALUE;
     /** Every key was last written just below it. */
@@ -98,7 +101,7 @@ final class FakeNode {
         }
         serving &= !damaged;
         int count = request.keys().length;
-        boolean ahead = request.version() > knownVersion
+        boolean ahead = request.version() > Math.max(knownVersion, canaryVersion)
                 || Arrays.stream(request.minPositions()).allMatch(needed -> needed > Math.max(position, reached));
         Outcome[] outcomes = new Outcome[count];
         byte[][] found = new byte[count][];
@@ -107,7 +110,8 @@ final class FakeNode {
             if (!serving) {
                 outcomes[i] = Outcome.NOT_SERVING;
             } else if (request.version() < oldestVersion
-                    || request.version() > Math.min(knownVersion, newestHeldVersion)) {
+                    || (request.version() > Math.min(knownVersion, newestHeldVersion)
+                            && request.version() != canaryVersion)) {
                 outcomes[i] = Outcome.NO_VERSION;
             } else if (request.minPositions()[i] > Math.max(position, reached)) {
                 outcomes[i] = Outcome.BEHIND;

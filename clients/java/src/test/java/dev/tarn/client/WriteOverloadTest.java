@@ -202,6 +202,11 @@ class WriteOverloadTest {
                 record -> record);
         WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
             @Override
+            public Writer.Way way() {
+                return new Writer.Way(cluster.log, null);
+            }
+
+            @Override
             public boolean isReady() {
                 return true;
             }

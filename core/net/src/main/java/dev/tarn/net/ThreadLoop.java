@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     private final ScheduledThreadPoolExecutor thread;
     private final Consumer<Throwable> onFailure;
+    /** Only that thread itself needs to see it. */
+    private @Nullable Thread runner;
 
     /** For a loop in someone else's process, which is not Tarn's to end. */
     public ThreadLoop(String name) {
@@ -56,7 +59,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
         return () -> scheduled.cancel(false);
     }
 
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isCurrent() {
+        return Thread.currentThread() == runner;
+    }
+
     private void run(Runnable task) {
+        runner = Thread.currentThread();
         try {
             task.run();
         } catch (RuntimeException | Error e) {

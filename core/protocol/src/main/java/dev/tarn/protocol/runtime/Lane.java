@@ -10,11 +10,6 @@ public interface Lane extends Loop {
     /** As {@link Transport#get}. The future usually completes on this loop, but need not. */
     CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs);
 
-    /** Whether the caller is running on this loop. False is always safe. */
-    default boolean isCurrent() {
-        return false;
-    }
-
     /** Whether work that is given to it now would have to wait noticeably. */
     default boolean isBehind() {
         return false;

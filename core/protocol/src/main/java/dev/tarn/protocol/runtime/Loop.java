@@ -17,6 +17,11 @@ public interface Loop extends Executor {
 
     Timer schedule(long delayMs, Runnable task);
 
+    /** Whether the caller is running on this loop. False is always safe. */
+    default boolean isCurrent() {
+        return false;
+    }
+
     /** Runs the task now, and then again each period after it ends, even if it throws. */
     default void repeat(long periodMs, Runnable task) {
         execute(() -> {

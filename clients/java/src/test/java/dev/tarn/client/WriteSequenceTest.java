@@ -1,0 +1,101 @@
+package dev.tarn.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.client.WriteResult.Outcome;
+import dev.tarn.log.Log;
+import dev.tarn.log.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WriteSequenceTest {
+    private static final byte[] KEY = {1};
+
+    private final FakeCluster cluster = new FakeCluster();
+    /** The connection of each record that the log has taken. */
+    private final List<String> taken = new ArrayList<>();
+
+    private final RawDataset data = cluster.connect(new Connection("plain", 1)).raw("d");
+    private final WriteSequence sequence = data.sequence();
+
+    @Test
+    void aPlainWriteDoesNotOvertakeASequencesEarlierOne() {
+        cluster.await(data.writeAsync(List.of(put())));
+        var first = sequence.writeAsync(dataset -> List.of(put()));
+        var second = data.writeAsync(List.of(put()));
+        cluster.await(CompletableFuture.allOf(first, second));
+        assertThat(taken).containsExactly("plain", "sequence", "plain");
+    }
+
+    @Test
+    void nothingIsSavedAfterAWriteThatCameTooLate() {
+        var late = sequence.writeAsync(dataset -> List.of(put().within(0, 1)));
+        var next = sequence.writeAsync(dataset -> List.of(put()));
+        assertThat(cluster.await(late).outcomes()).containsExactly(Outcome.REFUSED);
+        assertThat(cluster.await(next).outcomes()).containsExactly(Outcome.REFUSED);
+        assertThat(taken).hasSize(1);
+    }
+
+    @Test
+    void nothingIsSavedAfterAWriteThatCameTooEarlyForTheSameWindow() {
+        Write write = put().within(15, 100);
+        assertThat(cluster.await(sequence.writeAsync(dataset -> List.of(write, write)))
+                        .outcomes())
+                .containsExactly(Outcome.REFUSED, Outcome.REFUSED);
+    }
+
+    @Test
+    void writesOfAWindowThatHasBegunGoTogether() {
+        Write write = put().within(0, 1_000);
+        cluster.await(sequence.writeAsync(dataset -> List.of(write)));
+        long startMs = cluster.loop.nowMs();
+        cluster.await(sequence.writeAsync(dataset -> List.of(write, write, write)))
+                .requireSaved();
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(100);
+    }
+
+    private static Write put() {
+        return Write.put(KEY, KEY);
+    }
+
+    /** The log's clock shows 10 ms for the first record, 20 for the second, and so on. */
+    private final class Connection implements Log {
+        private final String name;
+        private final long delayMs;
+
+        Connection(String name, long delayMs) {
+            this.name = name;
+            this.delayMs = delayMs;
+        }
+
+        @Override
+        public CompletableFuture<Long> append(Topic topic, int partition, byte[] value) {
+            return appendTimed(topic, partition, value).thenApply(Saved::offset);
+        }
+
+        @Override
+        public CompletableFuture<Saved> appendTimed(Topic topic, int partition, byte[] value) {
+            CompletableFuture<Saved> saved = new CompletableFuture<>();
+            cluster.loop.schedule(delayMs, () -> {
+                taken.add(name);
+                saved.complete(new Saved(taken.size(), 10L * taken.size()));
+            });
+            return saved;
+        }
+
+        @Override
+        public Log haltingOnFailure() {
+            return new Connection("sequence", 50);
+        }
+
+        @Override
+        public Cursor open(Topic topic, int partition, long from, int lastEpoch) {
+            throw new AssertionError("A writer reads nothing");
+        }
+
+        @Override
+        public void close() {}
+    }
+}
