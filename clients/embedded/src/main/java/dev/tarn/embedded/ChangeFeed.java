@@ -1,8 +1,10 @@
 package dev.tarn.embedded;
 
+import com.google.common.collect.Lists;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.server.delta.Expiries;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Activity;
@@ -13,8 +15,10 @@ import dev.tarn.store.StreamEntry.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -52,6 +56,9 @@ final class ChangeFeed implements Runnable {
 
     /** By partition. */
     private long[] positions = {};
+
+    /** The same. Empty without a time to live. */
+    private Map<Integer, Expiries> expiries = Map.of();
 
     ChangeFeed(Follower follower, ChangeListener listener, Activity activity, Executor thread) {
         this.follower = follower;
@@ -95,18 +102,32 @@ final class ChangeFeed implements Runnable {
         boolean more = false;
         for (int partition : serving.partitions()) {
             more |= tellChanges(serving, partition);
+            more |= tellExpiries(serving, partition);
         }
         return more;
     }
 
     private void tellSwap(Serving serving) {
+        Map<Integer, Expiries> unexpired = new HashMap<>();
         long[] now = new long[serving.view().partitions()];
         for (int partition : serving.partitions()) {
+            if (serving.view().dataset().getSpec().getTtlMs() > 0) {
+                unexpired.put(partition, pastExpired(serving.held(partition).layers()));
+            }
             now[partition] = announce(serving, partition, 0);
         }
         listener.onSwap(serving.version());
         positions = now;
+        expiries = unexpired;
         told = serving;
+    }
+
+    private static Expiries pastExpired(Layers layers) {
+        Expiries expiries = new Expiries(layers.cut());
+        for (int count = 1; count > 0; expiries.drop(count)) {
+            count = expiries.peek(layers.stream()).size();
+        }
+        return expiries;
     }
 
     /** Replicas show writes late, and a listener that reads a key it was told of must not get the value before. */
@@ -123,17 +144,38 @@ final class ChangeFeed implements Runnable {
         if (chunk == null) {
             return false;
         }
+        tellKeys(serving, partition, Lists.transform(chunk.entries(WRITES), StreamEntry::key));
+        positions[partition] = chunk.to();
+        return true;
+    }
+
+    private boolean tellExpiries(Serving serving, int partition) {
+        Expiries due = expiries.get(partition);
+        if (due == null) {
+            return false;
+        }
+        List<byte[]> keys = due.peek(serving.held(partition).layers().stream());
+        if (keys.isEmpty()) {
+            return false;
+        }
+        tellKeys(serving, partition, keys);
+        due.drop(keys.size());
+        return true;
+    }
+
+    private void tellKeys(Serving serving, int partition, List<byte[]> keys) {
         Dataset dataset = serving.view().dataset();
-        RowReader reader = new RowReader(layers, serving.view().codec(), ColdPagePolicy.MAP);
+        RowReader reader =
+                new RowReader(serving.held(partition).layers(), serving.view().codec(), ColdPagePolicy.MAP);
         Set<ByteBuffer> seen = new HashSet<>();
         List<Row> rows = new ArrayList<>();
         long bytes = 0;
         long shownAt = 0;
-        for (StreamEntry write : chunk.entries(WRITES)) {
-            RowReader.Resolved row = seen.add(ByteBuffer.wrap(write.key())) ? read(reader, write.key()) : null;
+        for (byte[] key : keys) {
+            RowReader.Resolved row = seen.add(ByteBuffer.wrap(key)) ? read(reader, key) : null;
             if (row != null) {
                 byte[] value = row.value();
-                rows.add(new Row(dataset, write.key(), value));
+                rows.add(new Row(dataset, key, value));
                 bytes += value == null ? 0 : value.length;
                 shownAt = Math.max(shownAt, row.position());
             }
@@ -143,8 +185,6 @@ final class ChangeFeed implements Runnable {
             }
         }
         tell(serving, partition, shownAt, rows);
-        positions[partition] = chunk.to();
-        return true;
     }
 
     /** Null for a row that no read can return. */

@@ -15,8 +15,8 @@ public interface ChangeListener {
     void onSwap(long version);
 
     /**
-     * These keys were written, and now read as given. A key that is written often may skip values or repeat one, and its
-     * last value always comes. A value's expiry is no write.
+     * These keys were written or have expired, and now read as given. A key that is written often may skip values or repeat one, and its
+     * last value always comes.
      */
     void onChanges(List<Row> rows);
 }

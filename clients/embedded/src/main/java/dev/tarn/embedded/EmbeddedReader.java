@@ -2,6 +2,7 @@ package dev.tarn.embedded;
 
 import static dev.tarn.client.TarnClient.await;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.Closer;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -50,6 +52,8 @@ public final class EmbeddedReader implements AutoCloseable {
 
     private final Closer parts;
     private final EmbeddedCore core;
+    private final Supplier<CompletableFuture<Void>> closing = Suppliers.memoize(this::beginClosing);
+    private Runnable removeMeters = () -> {};
 
     private EmbeddedReader(TarnClient client, EmbeddedOptions options, UnaryOperator<Transport> network, Closer parts) {
         this.parts = parts;
@@ -62,10 +66,6 @@ public final class EmbeddedReader implements AutoCloseable {
                 Thread.ofPlatform().daemon().name("tarn-embedded-wait-", 1).factory());
         parts.register(mayBlock::shutdown);
         core = new EmbeddedCore(client, options, resources, Threads.memory(memory), mayBlock, new SecureRandom());
-        parts.register(() -> core.close()
-                .copy()
-                .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
-                .join());
         if (options.meters() != null) {
             addMeters(options.meters(), Tags.of("dataset", options.dataset()));
         }
@@ -152,7 +152,7 @@ public final class EmbeddedReader implements AutoCloseable {
                 gauge(registry, "disk.bytes", tags, EmbeddedStatus::diskBytes),
                 reads(registry, tags.and("source", "local"), EmbeddedStatus::localReads),
                 reads(registry, tags.and("source", "servers"), EmbeddedStatus::forwardedReads));
-        parts.register(() -> meters.forEach(registry::remove));
+        removeMeters = () -> meters.forEach(registry::remove);
     }
 
     private Meter gauge(MeterRegistry registry, String name, Tags tags, ToDoubleFunction<EmbeddedStatus> value) {
@@ -218,9 +218,24 @@ public final class EmbeddedReader implements AutoCloseable {
         return serving.version();
     }
 
-    /** Its files stay for the next start. Its handles go on reading, from the servers. */
+    /**
+     * Its files stay for the next start. Its handles go on reading, from the servers. If a slow disk takes over 10 s, it
+     * returns, and the directory is freed later.
+     */
     @Override
     public void close() {
-        Threads.close(parts);
+        closing.get()
+                .copy()
+                .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** The threads must run until the files are closed. */
+    private CompletableFuture<Void> beginClosing() {
+        removeMeters.run();
+        return core.close()
+                .whenCompleteAsync(
+                        (_, _) -> Threads.close(parts),
+                        Thread.ofPlatform().daemon().name("tarn-embedded-close")::start);
     }
 }

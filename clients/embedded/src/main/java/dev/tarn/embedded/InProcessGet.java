@@ -7,6 +7,7 @@ import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
+import dev.tarn.server.read.ReadService;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
@@ -39,12 +40,11 @@ final class InProcessGet implements GetService.Exchange {
         this.request = request;
     }
 
-    static CompletableFuture<GetReply> send(GetService service, GetRequest request) {
+    static CompletableFuture<GetReply> send(ReadService service, GetRequest request) {
         InProcessGet exchange = new InProcessGet(request);
         ByteBuf encoded = exchange.allocate(HEADER_BYTES + USUAL_KEY_BYTES * request.keys().length);
         RequestCodec.write(request, encoded);
-        service.serve(encoded, exchange);
-        service.flush();
+        service.serveAlone(encoded, exchange);
         exchange.pool.giveBack(encoded.array());
         return exchange.reply;
     }

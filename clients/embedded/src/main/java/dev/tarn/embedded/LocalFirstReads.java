@@ -3,6 +3,7 @@ package dev.tarn.embedded;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.client.LocalRead;
+import dev.tarn.client.ReadFuture;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.ReadSource;
@@ -12,9 +13,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
-import dev.tarn.protocol.get.GetService;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.read.ReadService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +39,12 @@ final class LocalFirstReads implements ReadSource {
     final LongAdder forwarded = new LongAdder();
 
     private final Follower follower;
-    private final GetService replicas;
+    private final ReadService replicas;
     private final ReadSource servers;
     private final StaleCopy stale;
     private final Loop loop;
 
-    LocalFirstReads(Follower follower, GetService replicas, ReadSource servers, Loop loop) {
+    LocalFirstReads(Follower follower, ReadService replicas, ReadSource servers, Loop loop) {
         this.follower = follower;
         this.replicas = replicas;
         this.servers = servers;
@@ -64,7 +65,20 @@ final class LocalFirstReads implements ReadSource {
             @Nullable View view,
             ReadOptions options,
             Function<ValueViews, R> shape) {
-        return new Read(dataset, keys, view, options).start().thenApply(shape);
+        CompletableFuture<R> result = new ReadFuture<>(this::isOwnThread);
+        new Read(dataset, keys, view, options).start().thenApply(shape).whenComplete((values, failure) -> {
+            if (failure == null) {
+                result.complete(values);
+            } else {
+                result.completeExceptionally(TarnException.from(failure));
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public boolean isOwnThread() {
+        return loop.isCurrent() || servers.isOwnThread();
     }
 
     private final class Read {
@@ -83,7 +97,7 @@ final class LocalFirstReads implements ReadSource {
 
         CompletableFuture<ValueViews> start() {
             Serving serving = follower.serving();
-            if (serving == null || options.heldPush() != 0) {
+            if (serving == null || serving.lacksThePush() || options.heldPush() != 0) {
                 return fromServers(remainingMs());
             }
             return switch (stale.advice(serving, startMs)) {

@@ -1,7 +1,10 @@
 package dev.tarn.embedded;
 
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
@@ -24,6 +27,23 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
             }
         }
         return true;
+    }
+
+    /** Whether it has only the stream while a push is current, so that every pushed key would read as absent. */
+    boolean lacksThePush() {
+        if (version >= view.currentVersion()) {
+            return false;
+        }
+        Dataset dataset = view.dataset();
+        return hasPushedRows(States.currentVersion(dataset))
+                && dataset.getVersionsList().stream()
+                        .noneMatch(kept -> kept.getNumber() == version && hasPushedRows(kept));
+    }
+
+    private boolean hasPushedRows(Version of) {
+        return States.push(view.dataset(), of.getPushId())
+                .filter(push -> !push.hasCheckpointOf() || !push.hasOver() || push.getOver() != 0)
+                .isPresent();
     }
 
     /** Every write saved before this time is in all partitions. */

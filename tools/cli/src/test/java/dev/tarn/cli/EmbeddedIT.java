@@ -16,27 +16,36 @@ import dev.tarn.embedded.ChangeListener;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.EmbeddedReader;
 import dev.tarn.embedded.Row;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Quota;
+import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.testing.TestCluster;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -229,6 +238,120 @@ class EmbeddedIT {
             assertRefused(ErrorCode.FORBIDDEN, "", () -> reader.records().delete(1));
         }
         assertRefused(ErrorCode.CONFLICT, "holds the data of", () -> open(options("ads.other")));
+    }
+
+    @Test
+    void aListenerHearsOfValuesThatExpire() {
+        String schema = """
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "long"}]}""";
+        cluster.tarn(
+                "dataset", "create", "ads.ttl", "--key", "id", "--partitions", "1", "--ttl", "3s", "--schema", schema);
+        TarnClient.await(admin.admin().describe("ads.ttl"));
+        try (EmbeddedReader reader = open(options("ads.ttl"))) {
+            Mirror mirror = new Mirror(reader);
+            mirror.blocked.countDown();
+            reader.listen(mirror);
+            soon().until(() -> !mirror.swaps.isEmpty());
+            soon().until(() -> {
+                write("ads.ttl", RecordWrite.put(1, Map.of("n", 1)), RecordWrite.set(2, Map.of("n", 2)));
+                return mirror.rows.size() == 2;
+            });
+            await().atMost(Duration.ofMinutes(1)).until(() -> mirror.rows.isEmpty());
+        }
+    }
+
+    @Test
+    void pushedKeysAreNotAbsentWhileAFirstPushLoads() throws IOException {
+        create("ads.first");
+        Tap tap = new Tap(call -> !call.hasFetchBase());
+        try (EmbeddedReader reader = EmbeddedReader.start(client, options("ads.first"), tap::over)) {
+            reader.ready().join();
+            long version = push("ads.first", 1_000);
+            soon().until(() -> client.records("ads.first").get(1).version() == version);
+            await().atMost(Duration.ofSeconds(20))
+                    .untilAsserted(() ->
+                            assertThat(reader.records().getAll(ALL).values()).doesNotContainNull());
+            assertThat(reader.status().version()).isZero();
+        }
+    }
+
+    @Test
+    void aReadThatMustWaitIsRefusedOnTheClientsOwnThread() throws IOException {
+        create("ads.callback");
+        push("ads.callback", 1_000);
+        Thread test = Thread.currentThread();
+        try (TarnClient own = TarnClient.connect(cluster.config().asUser("reader"), "east");
+                EmbeddedReader reader =
+                        EmbeddedReader.open(own, options("ads.callback").withPartitions(List.of(0)), PATIENCE)) {
+            assertRefused(ErrorCode.INVALID, "Can't wait for a read", () -> {
+                while (true) {
+                    TarnClient.await(own.records("ads.callback")
+                            .getAllAsync(ALL, ReadOptions.DEFAULT)
+                            .thenApply(_ -> Thread.currentThread().equals(test)
+                                    ? null
+                                    : reader.records().getAll(ALL))
+                            .orTimeout(30, TimeUnit.SECONDS));
+                }
+            });
+        }
+    }
+
+    @Test
+    void aClosedReaderFreesItsDirectoryAndItsMemoryEvenIfItIsHeldUp() throws IOException {
+        create("ads.closed");
+        push("ads.closed", 1_000);
+        WeakReference<Tap> inside = readAndCloseHeldUp();
+        await().atMost(Duration.ofSeconds(30))
+                .ignoreException(TarnException.class)
+                .until(() -> {
+                    open(options("ads.closed")).close();
+                    return true;
+                });
+        await().atMost(Duration.ofSeconds(30)).until(() -> {
+            System.gc();
+            return inside.get() == null;
+        });
+    }
+
+    private WeakReference<Tap> readAndCloseHeldUp() {
+        AtomicBoolean holdsUp = new AtomicBoolean();
+        CountDownLatch heldUp = new CountDownLatch(1);
+        CountDownLatch goesOn = new CountDownLatch(1);
+        Tap tap = new Tap(_ -> {
+            if (holdsUp.get()) {
+                heldUp.countDown();
+                Uninterruptibles.awaitUninterruptibly(goesOn);
+            }
+            return true;
+        });
+        try (EmbeddedReader reader = EmbeddedReader.start(client, options("ads.closed"), tap::over)) {
+            reader.ready().join();
+            soon().pollInSameThread()
+                    .until(() -> reader.records().get(1).value() != null
+                            && reader.status().localReads() > 0);
+            holdsUp.set(true);
+            Uninterruptibles.awaitUninterruptibly(heldUp);
+        } finally {
+            goesOn.countDown();
+        }
+        return new WeakReference<>(tap);
+    }
+
+    /** Sees each call of a reader to the servers, on the reader's own thread, and lets only some pass. */
+    private record Tap(Predicate<Call> passes) {
+        Transport over(Transport real) {
+            return new Transport() {
+                @Override
+                public CompletableFuture<GetReply> get(String address, GetRequest request, long timeoutMs) {
+                    return real.get(address, request, timeoutMs);
+                }
+
+                @Override
+                public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
+                    return passes.test(call) ? real.call(address, call, timeoutMs) : new CompletableFuture<>();
+                }
+            };
+        }
     }
 
     /** Its first call for changes blocks, and then fails. */

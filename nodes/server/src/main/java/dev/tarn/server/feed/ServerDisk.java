@@ -25,8 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,6 +49,9 @@ public final class ServerDisk implements AutoCloseable {
     private static final String ORIGIN = "origin.";
     private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
 
+    /** By real path. A second descriptor of a lock's file would drop this process's lock as it is closed. */
+    private static final Map<Path, ServerDisk> OPEN = new HashMap<>();
+
     private final Path dir;
     private final FileChannel lock;
     private volatile long limitBytes;
@@ -64,7 +69,7 @@ public final class ServerDisk implements AutoCloseable {
     public static ServerDisk open(Path dir, String clusterId, String node) {
         try {
             Files.createDirectories(dir.resolve("replicas"));
-            ServerDisk disk = new ServerDisk(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+            ServerDisk disk = openOnce(dir);
             try {
                 disk.takeLock();
                 disk.claim("format " + FORMAT + ", node " + node + " of cluster " + clusterId);
@@ -79,6 +84,22 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
+    private static ServerDisk openOnce(Path dir) throws IOException {
+        Path real = dir.toRealPath();
+        synchronized (OPEN) {
+            if (OPEN.containsKey(real) && Files.exists(dir.resolve("lock"))) {
+                throw inUse(dir);
+            }
+            ServerDisk disk = new ServerDisk(dir, FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+            OPEN.put(real, disk);
+            return disk;
+        }
+    }
+
+    private static TarnException inUse(Path dir) {
+        return new TarnException(ErrorCode.CONFLICT, "Another server or embedded reader is using " + dir);
+    }
+
     private void takeLock() throws IOException {
         boolean taken;
         try {
@@ -87,7 +108,7 @@ public final class ServerDisk implements AutoCloseable {
             taken = false;
         }
         if (!taken) {
-            throw new TarnException(ErrorCode.CONFLICT, "Another server or embedded reader is using " + dir);
+            throw inUse(dir);
         }
     }
 
@@ -320,6 +341,10 @@ public final class ServerDisk implements AutoCloseable {
             lock.close();
         } catch (IOException e) {
             throw failure("unlock", dir, e);
+        } finally {
+            synchronized (OPEN) {
+                OPEN.values().remove(this);
+            }
         }
     }
 

@@ -12,7 +12,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.Deque;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -39,6 +41,8 @@ public final class ReadService implements GetService {
 
     /** For reads that are set aside. The last one in is the first out, so few are ever touched. */
     private final BlockingDeque<ReadGroup> spareGroups = new LinkedBlockingDeque<>(Lane.DISK.readsPerDataset);
+
+    private final Deque<ReadGroup> loneGroups = new ConcurrentLinkedDeque<>();
 
     public ReadService(Catalog catalog, Loop loop, MeterRegistry registry) {
         this(
@@ -95,6 +99,16 @@ public final class ReadService implements GetService {
         }
     }
 
+    /** For an application's own thread, which would keep a group of its own, and all behind it, for as long as it lives. */
+    public void serveAlone(ByteBuf request, Exchange exchange) {
+        ReadGroup group = requireNonNullElseGet(loneGroups.pollFirst(), newGroup);
+        group.startNanos = meters.nanoTime();
+        group.startMs = loop.nowMs();
+        join(group, request, exchange);
+        flush(group);
+        loneGroups.offerFirst(group);
+    }
+
     private void join(ReadGroup group, ByteBuf request, Exchange exchange) {
         BatchRead read = group.add();
         int firstKey = group.lookups.count();
@@ -119,7 +133,10 @@ public final class ReadService implements GetService {
 
     @Override
     public void flush() {
-        ReadGroup group = groups.get();
+        flush(groups.get());
+    }
+
+    private void flush(ReadGroup group) {
         try {
             if (group.size() > 0) {
                 group.lookups.locate();
@@ -225,7 +242,7 @@ public final class ReadService implements GetService {
                 } catch (Postponed e) {
                     clear(group, done);
                     answer(e.lane, startNanos);
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     exchange.fail(TarnException.from(e));
                     clear(group, done);
                     asideReads.release(datasetId, charge);
@@ -259,7 +276,7 @@ public final class ReadService implements GetService {
                     meters.coldKeys.increment(group.cold.diskReads());
                 }
                 ReadService.this.answer(group, loop.nowMs());
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 exchange.fail(TarnException.from(e));
             } finally {
                 clear(group, done);

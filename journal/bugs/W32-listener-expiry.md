@@ -1,0 +1,16 @@
+# W32: a listener's copy kept expired rows
+
+**Found by** a tester, a model: report leads.md.
+
+**How it showed.** The copy had all 11 rows, and the reader none.
+
+**Cause.** Expiry is no entry in the stream.
+
+**Fix.** `Expiries` follows each stream store one time to live behind, and the listener gets the keys whose writes have expired,
+as they now read.
+
+**Options.** A timer for each key takes memory for each key. Refusing listeners would break programs.
+
+**Cost.** The stream is read twice, and its expired part once more at each swap.
+
+**Test.** `EmbeddedIT.aListenerHearsOfValuesThatExpire`.

@@ -1,0 +1,15 @@
+# W34: a refused second open unlocked a folder
+
+**Found by** a tester, a model: report review.md.
+
+**How it showed.** Another process could then open the running reader's folder.
+
+**Cause.** Closing any descriptor of a file drops the process's POSIX lock on it.
+
+**Fix.** `ServerDisk` keeps the real paths that this process has open, and looks there first.
+
+**Options.** None other. Two class loaders in one process still have a set each.
+
+**Cost.** None.
+
+**Test.** `ServerDiskLockTest`.
