@@ -5,7 +5,7 @@ import inspect
 import json
 import time
 from datetime import datetime, timedelta, timezone
-from decimal import Decimal
+from decimal import Context, Decimal, localcontext
 from typing import Any
 
 import httpx
@@ -179,10 +179,17 @@ def test_values_from_numpy_and_pandas_keep_their_meaning(value: object, sent: ob
     assert gateway.bodies[0]["writes"][0]["set"] == {"v": sent}
 
 
-@pytest.mark.parametrize("value", [{None: 1}, {True: 1}, {1.5: 1}, np.timedelta64(1, "M"), object()])
+@pytest.mark.parametrize("value", [{None: 1}, {True: 1}, {1.5: 1}, {7: 1, "7": 2}, np.timedelta64(1, "M"), object()])
 def test_a_value_without_an_exact_form_is_refused(value: object) -> None:
     with pytest.raises(TypeError):
         Gateway().client().records("d").set(1, {"v": value})
+
+
+def test_a_duration_is_exact_whatever_the_precision_of_decimals() -> None:
+    gateway = Gateway(ok())
+    with localcontext(Context(prec=6)):
+        gateway.client().records("d").set(1, {"v": timedelta(days=30, seconds=4.25)})
+    assert gateway.bodies[0]["writes"][0]["set"] == {"v": "PT2592004.250000000S"}
 
 
 def test_text_is_not_taken_for_the_base64_of_an_opaque_value() -> None:

@@ -18,7 +18,10 @@ def to_json(value: Any) -> Any:
     if isinstance(value, bytes | bytearray | memoryview):
         return {"$bytes": to_base64(value)}
     if isinstance(value, Mapping):
-        return {_name(name): to_json(item) for name, item in value.items()}
+        named = {_name(name): to_json(item) for name, item in value.items()}
+        if len(named) < len(value):
+            raise TypeError("Two of a map's keys have the same text, such as 7 and '7'")
+        return named
     if _is_missing(value):
         return None
     if isinstance(value, date | time):
@@ -58,7 +61,8 @@ def _is_missing(value: object) -> bool:
 
 
 def _duration(nanos: int) -> str:
-    return f"PT{Decimal(nanos).scaleb(-9):f}S"
+    seconds, fraction = divmod(abs(nanos), 10**9)
+    return f"PT{'-' if nanos < 0 else ''}{seconds}.{fraction:09}S"
 
 
 def _from_array(value: Any) -> Any:

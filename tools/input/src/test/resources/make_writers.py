@@ -57,3 +57,6 @@ pq.write_table(
     column_encoding={"id": "DELTA_BINARY_PACKED"},
     store_schema=False,
 )
+
+for name, keys in ("key-twice", [b"x", b"x"]), ("keys-in-latin1", [b"caf\xe9", b"caf\xe8"]):
+    arrow(name, m=pa.MapArray.from_arrays([0, 2], pa.array(keys, pa.binary()).view(pa.string()), pa.array([1, 2])))

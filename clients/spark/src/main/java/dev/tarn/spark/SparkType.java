@@ -3,9 +3,9 @@ package dev.tarn.spark;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.MapEntries;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -109,9 +109,12 @@ record SparkType(DataType type, Schema schema, UnaryOperator<Object> toAvro) {
     private static SparkType map(MapType type, SparkType values) {
         return new SparkType(type, Schema.createMap(values.nullableSchema()), value -> {
             MapData data = (MapData) value;
-            Map<String, @Nullable Object> map = new LinkedHashMap<>();
+            MapEntries map = new MapEntries();
             for (int i = 0; i < data.numElements(); i++) {
-                map.put(data.keyArray().get(i, type.keyType()).toString(), values.read(data.valueArray(), i));
+                Object key = data.keyArray().get(i, type.keyType());
+                map.put(
+                        key instanceof UTF8String text ? new Utf8(text.getBytes()) : key,
+                        values.read(data.valueArray(), i));
             }
             return map;
         });

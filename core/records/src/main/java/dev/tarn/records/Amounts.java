@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Amounts {
     private Amounts() {}
 
-    static byte[] encode(Schema.Field field, @Nullable Object given) {
+    static byte[] encode(Schema.Field field, @Nullable Object given, boolean fromFile) {
         boolean whole = isWhole(field);
         Sink out = new Sink();
         Schema type = Schema.create(whole ? Schema.Type.LONG : Schema.Type.DOUBLE);
-        new Encoder(out).writeField(field.name(), type, given);
+        new Encoder(out, fromFile).writeField(field.name(), type, given);
         Cursor in = new Cursor(out.toBytes());
         byte[] amount = Longs.toByteArray(whole ? in.readLong() : Double.doubleToLongBits(in.readDouble()));
         validate(field, ByteBuffer.wrap(amount));

@@ -51,9 +51,18 @@ public final class OrderColumn {
 
     /** Of a JSON or Java value, such as a delete gives. */
     public long of(@Nullable Object value) {
+        return order(value, false);
+    }
+
+    /** Of a cell of a loader's row, whose integers may be in quotes. */
+    public long ofCell(Object cell) {
+        return order(cell, true);
+    }
+
+    private long order(@Nullable Object value, boolean fromFile) {
         Schema.Field field = schemas.field(schemas.currentId(), name);
         Sink out = new Sink();
-        new Encoder(out).writeField(name, field.schema(), value);
+        new Encoder(out, fromFile).writeField(name, field.schema(), value);
         return read(field.schema(), new Cursor(out.toBytes()))
                 .orElseThrow(
                         () -> new Misfit("orders the dataset's writes, and can't be " + Misfit.show(value)).in(name));

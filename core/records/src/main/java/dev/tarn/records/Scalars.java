@@ -99,6 +99,10 @@ final class Scalars {
     }
 
     static String mapKey(@Nullable Object key) {
+        if (key instanceof org.apache.avro.util.Utf8 avro
+                && !Utf8.isWellFormed(avro.getBytes(), 0, avro.getByteLength())) {
+            throw new Misfit("has a key that is not valid UTF-8");
+        }
         if (key != null && (isText(key) || key instanceof Boolean || Numbers.isInteger(key))) {
             return key.toString();
         }

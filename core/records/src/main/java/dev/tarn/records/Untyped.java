@@ -59,6 +59,9 @@ public final class Untyped extends TextNode {
             return TextNode.valueOf(textValue());
         }
         String text = textValue().strip();
+        if (kind == Kind.UNION && hasText(type) && (text.isEmpty() || !text.equals(textValue()))) {
+            return TextNode.valueOf(textValue());
+        }
         boolean couldBeText = kind == Kind.ENUM || kind == Kind.BYTES || kind == Kind.FIXED;
         if (text.isEmpty() || (text.equals("null") && !couldBeText)) {
             return NullNode.getInstance();
@@ -83,6 +86,10 @@ public final class Untyped extends TextNode {
         return Kind.of(column).isInteger() && typed.isNumber()
                 ? TextNode.valueOf(textValue().strip())
                 : typed;
+    }
+
+    private static boolean hasText(Schema union) {
+        return union.getTypes().stream().anyMatch(branch -> Kind.of(branch) == Kind.STRING);
     }
 
     private static JsonNode bool(String text) {

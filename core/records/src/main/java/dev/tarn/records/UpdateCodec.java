@@ -47,7 +47,12 @@ public final class UpdateCodec {
 
     /** The numbers to add to some fields. */
     public FieldUpdates amounts(Map<String, ?> fields) {
-        return encode(fields, Amounts::encode);
+        return encode(fields, (field, value) -> Amounts.encode(field, value, false));
+    }
+
+    /** The same from a loader's row, whose integers may be in quotes. */
+    public FieldUpdates rowAmounts(Map<String, ?> columns) {
+        return encode(columns, (field, value) -> Amounts.encode(field, value, true));
     }
 
     public FieldUpdates amounts(JsonNode fields) {
@@ -56,9 +61,18 @@ public final class UpdateCodec {
 
     /** The items to append to some fields, as a list for each. */
     public FieldUpdates items(Map<String, ?> fields) {
+        return encodeItems(fields, false);
+    }
+
+    /** The same from a loader's row, whose integers may be in quotes. */
+    public FieldUpdates rowItems(Map<String, ?> columns) {
+        return encodeItems(columns, true);
+    }
+
+    private FieldUpdates encodeItems(Map<String, ?> fields, boolean fromFile) {
         FieldUpdates items = encode(fields, (field, value) -> {
             requireArray(field);
-            return encodeValue(field, value, false);
+            return encodeValue(field, value, fromFile);
         });
         validateItems(items);
         return items;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class AvroRows implements ChunkReader<GenericRecord> {
     private final String name;
     private final FileChannel content;
-    private final GenericDatumReader<GenericRecord> rows = new GenericDatumReader<>();
+    private final ExactAvroReader rows;
     private final Blocks file;
     /** Ends the header and each block. */
     private final byte[] marker;
@@ -37,7 +37,8 @@ final class AvroRows implements ChunkReader<GenericRecord> {
 
     AvroRows(String name, Path path) throws IOException {
         this.name = name;
-        file = new Blocks(path, rows);
+        file = new Blocks(path);
+        rows = new ExactAvroReader(file.getSchema());
         content = FileChannel.open(path);
         marker = markerBefore(file.previousSync());
         origin = Origin.of(Maps.toMap(file.getMetaKeys(), file::getMetaString));
@@ -158,8 +159,8 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     }
 
     private static final class Blocks extends DataFileReader<GenericRecord> {
-        Blocks(Path path, GenericDatumReader<GenericRecord> rows) throws IOException {
-            super(path.toFile(), rows);
+        Blocks(Path path) throws IOException {
+            super(path.toFile(), new GenericDatumReader<>());
         }
 
         /** Moves {@link #previousSync} to where the reader stands. */

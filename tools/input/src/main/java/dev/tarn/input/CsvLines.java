@@ -86,6 +86,10 @@ final class CsvLines implements Closeable {
                 throw explain(e.getCause(), place);
             }
             String[] cells = records.next().values();
+            if (hasZeros(cells)) {
+                throw place.refuse("it has zero bytes in place of text, as a download leaves that hasn't finished."
+                        + " Copy the file again. If the values do have such bytes, use another format");
+            }
             if (!Arrays.stream(cells).allMatch(CsvLines::isBlank)) {
                 return new Line(place, cells, parser.getCurrentLineNumber() > before + 1);
             }
@@ -95,6 +99,16 @@ final class CsvLines implements Closeable {
     /** Whether more text has arrived than the parser has taken. */
     boolean ready() throws IOException {
         return text.ready();
+    }
+
+    /** A lone one within a line is text. */
+    private static boolean hasZeros(@Nullable String[] cells) {
+        for (String cell : cells) {
+            if (cell != null && cell.contains("\0\0")) {
+                return true;
+            }
+        }
+        return cells.length > 0 && Strings.nullToEmpty(cells[cells.length - 1]).endsWith("\0");
     }
 
     private static boolean isBlank(@Nullable String cell) {

@@ -2,6 +2,7 @@ package dev.tarn.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the data files in a folder that Spark or Hive wrote. */
 final class Folders {
+    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+    private static final int LONGEST_NUMBER = 20;
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
     private static final Pattern ICEBERG_METADATA =
@@ -139,8 +143,15 @@ final class Folders {
 
     private static List<String> names(Path folder) throws IOException {
         try (Stream<Path> listing = Files.list(folder)) {
-            return listing.sorted().map(child -> child.getFileName().toString()).toList();
+            return listing.map(child -> child.getFileName().toString())
+                    .sorted(Comparator.comparing(Folders::padded).thenComparing(Comparator.naturalOrder()))
+                    .toList();
         }
+    }
+
+    /** Spark and Hive don't pad the numbers in folders' names, yet hour=9 comes before hour=10. */
+    private static String padded(String name) {
+        return DIGITS.matcher(name).replaceAll(number -> Strings.padStart(number.group(), LONGEST_NUMBER, '0'));
     }
 
     private static Map<String, @Nullable String> with(

@@ -14,11 +14,10 @@ import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroTypes;
+import dev.tarn.records.MapEntries;
 import dev.tarn.records.Types;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -161,27 +160,27 @@ record ParquetField(Schema schema, Binder binder, UnaryOperator<Object> fromRow)
             IntFunction<@Nullable Object> keys = key.binder.bind(batch);
             IntFunction<@Nullable Object> values = value.binder.bind(batch);
             return item -> {
-                Map<String, @Nullable Object> map = new LinkedHashMap<>();
+                MapEntries map = new MapEntries();
                 for (int i = starts[item]; i < starts[item + 1]; i++) {
-                    map.put(keyText(node, keys.apply(i)), values.apply(i));
+                    map.put(nonNull(node, keys.apply(i)), values.apply(i));
                 }
                 return map;
             };
         };
         return new ParquetField(Schema.createMap(value.schema), binder, raw -> {
-            Map<String, @Nullable Object> map = new LinkedHashMap<>();
+            MapEntries map = new MapEntries();
             for (PqMap.Entry pair : ((PqMap) raw).getEntries()) {
-                map.put(keyText(node, key.convert(pair.getRawKey())), value.convert(pair.getRawValue()));
+                map.put(nonNull(node, key.convert(pair.getRawKey())), value.convert(pair.getRawValue()));
             }
             return map;
         });
     }
 
-    private static String keyText(GroupNode map, @Nullable Object key) {
+    private static Object nonNull(GroupNode map, @Nullable Object key) {
         if (key == null) {
             throw new TarnException(ErrorCode.INVALID, "the map " + map.name() + " has a null key");
         }
-        return key.toString();
+        return key;
     }
 
     private static boolean hasPlainText(Schema key) {

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.ByteOrderMark;
@@ -25,7 +27,6 @@ record TextStream(BufferedInputStream text, CountingInputStream stored, boolean 
             CompressorStreamFactory.ZSTANDARD,
             CompressorStreamFactory.BZIP2,
             CompressorStreamFactory.XZ,
-            CompressorStreamFactory.DEFLATE,
             CompressorStreamFactory.LZ4_FRAMED,
             CompressorStreamFactory.SNAPPY_FRAMED);
     /** Reads every member of a file, each with a dictionary of at most half the heap. */
@@ -82,6 +83,37 @@ record TextStream(BufferedInputStream text, CountingInputStream stored, boolean 
         } catch (CompressorException plain) {
             return in;
         }
+        if (codec.equals(CompressorStreamFactory.DEFLATE)) {
+            return new JoinedZlib(in);
+        }
         return CODECS.contains(codec) ? COMPRESSORS.createCompressorInputStream(codec, in) : in;
+    }
+
+    /** The library would end with the first of joined streams, as {@code cat} makes them of Hadoop's parts. */
+    private static final class JoinedZlib extends InflaterInputStream {
+        JoinedZlib(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] into, int start, int length) throws IOException {
+            int read;
+            while ((read = super.read(into, start, length)) < 0) {
+                if (inf.needsDictionary()) {
+                    throw new ZipException("The zlib stream needs a dictionary");
+                }
+                int left = inf.getRemaining();
+                if (left == 0) {
+                    left = in.read(buf);
+                    if (left < 0) {
+                        return -1;
+                    }
+                    len = left;
+                }
+                inf.reset();
+                inf.setInput(buf, len - left, left);
+            }
+            return read;
+        }
     }
 }

@@ -1,0 +1,108 @@
+package dev.tarn.input;
+
+import static dev.tarn.input.Loaded.keyedBy;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.Dataset;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.DeflaterOutputStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every row and entry of a file arrives as it is, and in its order, or the file is refused. */
+class WholeInputTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void readsEachOfJoinedZlibStreamsAndRefusesWhatElseFollows() throws IOException {
+        ByteArrayOutputStream joined = new ByteArrayOutputStream();
+        for (int part = 0; part < 100; part++) {
+            try (OutputStream out = new DeflaterOutputStream(joined)) {
+                out.write(("{\"id\":" + part + ",\"n\":1}\n").getBytes(UTF_8));
+            }
+        }
+        assertThat(load(joined.toByteArray()).rows()).hasSize(100);
+        joined.writeBytes("{\"id\":100,\"n\":1}\n".getBytes(UTF_8));
+        assertThatThrownBy(() -> load(joined.toByteArray())).hasMessageContaining("rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,s\n1,one\n2,t\0\0\0\0ree\n4,four\n", "id,s\n1,one\n2,tw\0"})
+    void refusesACsvThatADownloadHasOnlyPartlyFilled(String text) throws IOException {
+        assertThatThrownBy(() -> load(text.getBytes(UTF_8))).hasMessageContainingAll("line 3", "zero bytes");
+        assertThat(load("id,s\n1,a\0b\n".getBytes(UTF_8)).rows()).containsEntry("1", "{'s':'a\\u0000b'}");
+    }
+
+    @Test
+    void listsAFoldersNumbersInTheirOrder() throws IOException {
+        for (String hour : List.of("hour=10", "hour=9", "hour=08")) {
+            Files.writeString(Files.createDirectory(dir.resolve(hour)).resolve("part.json"), "{}");
+        }
+        assertThat(new Folders().list(dir).stream().map(file -> file.columns().get("hour")))
+                .containsExactly("08", "9", "10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, twice", "caf\u00e9s, UTF-8"})
+    void refusesAnAvroMapWhoseEntriesWouldMerge(String key, String cause) throws IOException {
+        Schema schema = SchemaBuilder.record("R")
+                .fields()
+                .requiredInt("id")
+                .name("m")
+                .type()
+                .map()
+                .values()
+                .intType()
+                .noDefault()
+                .endRecord();
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        try (var out = new DataFileWriter<>(new GenericDatumWriter<>(schema)).create(schema, file)) {
+            out.append(new GenericRecordBuilder(schema)
+                    .set("id", 1)
+                    .set("m", Map.of("first", 1, "other", 2))
+                    .build());
+        }
+        assertThatThrownBy(() ->
+                        load(file.toString(ISO_8859_1).replace("other", key).getBytes(ISO_8859_1)))
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"key-twice, twice", "keys-in-latin1, UTF-8"})
+    void refusesAParquetMapWhoseEntriesWouldMerge(String name, String cause) {
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("src/test/resources/writers", name + ".parquet")))
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void textInAUnionStaysAsItIs() throws IOException {
+        Dataset dataset = keyedBy("id").toBuilder().addSchemas("""
+                {"type": "record", "name": "R", "fields": [
+                  {"name": "id", "type": "long"}, {"name": "v", "type": ["null", "string", "long"]}]}""").build();
+        Path file = Files.writeString(dir.resolve("rows"), "id,v\n1,\" two words \"\n2,7\n3,\n");
+        assertThat(Loaded.from(dataset, file).rows().values())
+                .containsExactly("{'v':' two words '}", "{'v':7}", "{'v':null}");
+    }
+
+    private Loaded load(byte[] content) throws IOException {
+        return Loaded.from(keyedBy("id"), Files.write(dir.resolve("rows"), content));
+    }
+}
