@@ -1,72 +1,185 @@
 package dev.tarn.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has become of a micro-batch, in the query's checkpoint. Each note is the name of an empty file, which any file
- * system makes in one step: BATCH-FROM-UNTIL before an attempt, and BATCH-saved after the last.
+ * system makes in one step: BATCH-is-PLAN first, BATCH-FROM-UNTIL before an attempt, and BATCH-saved after the last.
+ *
+ * <p>A batch's number alone names no rows, since a repair of the checkpoint gives it to others. Its plan does: a hash of
+ * the query's id and of the offsets that Spark wrote down for it.
  */
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
-    private static final Pattern NOTE = Pattern.compile("([0-9]{1,18})-(?:saved|([0-9]{1,18})-([0-9]{1,18}))");
+    private static final Pattern NOTE =
+            Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18}))");
+
+    /** One batch's notes. */
+    private static final class Noted {
+        /** The plan's is last, or those that outlived it would seem to be of an earlier release. */
+        final List<Path> paths = new ArrayList<>();
+
+        final List<Attempt> attempts = new ArrayList<>();
+
+        @Nullable
+        String plan;
+
+        boolean saved;
+
+        boolean wrote() {
+            return saved || !attempts.isEmpty();
+        }
+    }
 
     private final FileSystem files;
+    private final Path checkpoint;
     private final Path folder;
+    private final String query;
     private final long batch;
-    private final List<Attempt> attempts = new ArrayList<>();
-    private final List<Path> outdated = new ArrayList<>();
-    private boolean saved;
+    private final Noted own;
 
-    BatchNotes(String checkpoint, Configuration hadoop, long batch) throws IOException {
+    /** @param mayRepeat whether rows may be written that a batch has written which Spark no longer knows */
+    BatchNotes(String checkpoint, Configuration hadoop, String query, long batch, boolean mayRepeat)
+            throws IOException {
+        this.checkpoint = new Path(checkpoint);
+        this.query = query;
         this.batch = batch;
         folder = new Path(checkpoint, FOLDER);
         files = folder.getFileSystem(hadoop);
         files.mkdirs(folder);
-        for (FileStatus file : files.listStatus(folder)) {
-            Matcher note = NOTE.matcher(file.getPath().getName());
-            if (!note.matches()) {
-                continue;
-            }
-            if (Long.parseLong(note.group(1)) != batch) {
-                outdated.add(file.getPath());
-            } else if (note.group(2) == null) {
-                saved = true;
-            } else {
-                attempts.add(new Attempt(Long.parseLong(note.group(2)), Long.parseLong(note.group(3))));
-            }
+        String plan = planOf(batch);
+        if (plan == null) {
+            throw replaced();
+        }
+        own = keepOwn(list().tailMap(batch, true), mayRepeat);
+        if (own.paths.isEmpty()) {
+            create("is-" + plan);
+            own.plan = plan;
         }
     }
 
     boolean saved() {
-        return saved;
+        return own.saved;
     }
 
-    List<Attempt> attempts() {
-        return List.copyOf(attempts);
+    /** Null if a release before 0.3.0 began the batch. */
+    @Nullable
+    String plan() {
+        return own.plan;
     }
 
-    void add(Attempt attempt) throws IOException {
+    /** Returns the other attempts, of any driver. It looks after it has written, so of two drivers one sees the other. */
+    List<Attempt> add(Attempt attempt) throws IOException {
         create(attempt.fromMs() + "-" + attempt.untilMs());
-        attempts.add(attempt);
+        NavigableMap<Long, Noted> all = list();
+        Noted now = all.get(batch);
+        if (now == null || now.saved || all.higherKey(batch) != null) {
+            throw replaced();
+        }
+        now.attempts.remove(attempt);
+        return now.attempts;
     }
 
     /** Spark begins a batch only after it has committed the one before, so that one's notes can go. */
     void markSaved() throws IOException {
         create("saved");
-        for (Path note : outdated) {
-            files.delete(note, false);
+        for (Noted earlier : list().headMap(batch).values()) {
+            delete(earlier);
         }
+    }
+
+    /** Of the notes from this batch on, deletes those of batches that a repair has taken from Spark. */
+    private Noted keepOwn(NavigableMap<Long, Noted> notes, boolean mayRepeat) throws IOException {
+        Noted kept = new Noted();
+        List<Noted> dropped = new ArrayList<>();
+        for (var entry : notes.entrySet()) {
+            Noted noted = entry.getValue();
+            String plan = planOf(entry.getKey());
+            if (plan == null || (noted.plan != null && !noted.plan.equals(plan))) {
+                dropped.add(noted);
+            } else if (entry.getKey() > batch) {
+                throw replaced();
+            } else {
+                kept = noted;
+            }
+        }
+        if (!mayRepeat && dropped.stream().anyMatch(Noted::wrote)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Spark's files in " + checkpoint + " were changed, and it has forgotten a batch that was written."
+                            + " Additions and appends that it reads again would count twice. Put the files back, or"
+                            + " run once with the option confirm");
+        }
+        for (Noted noted : dropped) {
+            delete(noted);
+        }
+        return kept;
+    }
+
+    private @Nullable String planOf(long number) throws IOException {
+        try (InputStream offsets = files.open(new Path(checkpoint, "offsets/" + number))) {
+            return Hashing.murmur3_128()
+                    .newHasher()
+                    .putString(query + "/" + number + "/", UTF_8)
+                    .putBytes(offsets.readAllBytes())
+                    .hash()
+                    .toString();
+        } catch (FileNotFoundException e) {
+            return null;
+        }
+    }
+
+    private NavigableMap<Long, Noted> list() throws IOException {
+        NavigableMap<Long, Noted> all = new TreeMap<>();
+        for (FileStatus file : files.listStatus(folder)) {
+            Matcher note = NOTE.matcher(file.getPath().getName());
+            if (!note.matches()) {
+                continue;
+            }
+            Noted noted = all.computeIfAbsent(Long.parseLong(note.group(1)), number -> new Noted());
+            noted.paths.add(note.group(2) != null ? noted.paths.size() : 0, file.getPath());
+            if (note.group(2) != null) {
+                noted.plan = note.group(2);
+            } else if (note.group(3) != null) {
+                noted.attempts.add(new Attempt(Long.parseLong(note.group(3)), Long.parseLong(note.group(4))));
+            } else {
+                noted.saved = true;
+            }
+        }
+        return all;
     }
 
     private void create(String note) throws IOException {
         files.create(new Path(folder, batch + "-" + note)).close();
+    }
+
+    private void delete(Noted noted) throws IOException {
+        for (Path note : noted.paths) {
+            files.delete(note, false);
+        }
+    }
+
+    private TarnException replaced() {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "Another driver has taken over the checkpoint " + checkpoint + ", and is past batch " + batch);
     }
 }

@@ -9,6 +9,7 @@ import com.google.common.io.BaseEncoding;
 import dev.tarn.proto.Dataset;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.push.write.WriteIds;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Row.Avro;
@@ -37,8 +38,10 @@ import org.apache.spark.unsafe.Platform;
  * meet in one task.
  *
  * @param batch differs from that of any other batch of any query
+ * @param byPlace whether writes get the ids of {@link WriteIds#byPlace}
  */
-record StreamRows(Dataset dataset, WriteRules rules, StructType type, String batch) implements Serializable {
+record StreamRows(Dataset dataset, WriteRules rules, StructType type, String batch, boolean byPlace)
+        implements Serializable {
     /** The task and the place in it, by which a key's rows keep their order. */
     private static final int ORDER_BYTES = 2 * Long.BYTES;
 
@@ -86,7 +89,7 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
             UnsafeRow row = new UnsafeRow(type.size());
             row.pointTo(value, (long) Platform.BYTE_ARRAY_OFFSET + ORDER_BYTES, value.length - ORDER_BYTES);
             List<Change> changes = writes.of(key, toAvro(avro, row));
-            return rules.id() == null ? withIds(changes, value) : changes;
+            return rules.id() == null || byPlace ? withIds(changes, value) : changes;
         }
 
         private List<Change> withIds(List<Change> changes, byte[] value) {
@@ -95,9 +98,12 @@ record StreamRows(Dataset dataset, WriteRules rules, StructType type, String bat
                     .putUnencodedChars(batch)
                     .putBytes(value, ORDER_BYTES, value.length - ORDER_BYTES)
                     .hash();
-            String row = BaseEncoding.base64().omitPadding().encode(content.asBytes()) + seen.add(content, 1) + "-";
+            String row = BaseEncoding.base64().omitPadding().encode(content.asBytes()) + seen.add(content, 1);
             List<Change> named = new ArrayList<>(changes.size());
-            changes.forEach(change -> named.add(change.withId(row + named.size())));
+            for (Change change : changes) {
+                named.add(change.withId(
+                        byPlace ? WriteIds.byPlace(row, change, named.size()) : WriteIds.of(row, change)));
+            }
             return named;
         }
     }

@@ -66,16 +66,20 @@ final class StreamSink implements Sink {
     public void addBatch(long batchId, Dataset<Row> batch) {
         SparkSession spark = batch.sparkSession();
         try {
-            BatchNotes notes = new BatchNotes(checkpoint, spark.sessionState().newHadoopConf(), batchId);
+            String query = spark.sparkContext().getLocalProperty(QUERY_ID);
+            BatchNotes notes = new BatchNotes(
+                    checkpoint, spark.sessionState().newHadoopConf(), query, batchId, confirmed || !rules.merges());
             if (notes.saved()) {
                 // A query with state must compute each batch, or the next one finds none.
                 batch.queryExecution().toRdd().count();
                 return;
             }
-            String name = spark.sparkContext().getLocalProperty(QUERY_ID) + "/" + batchId;
+            String plan = notes.plan();
+            String name = plan != null ? plan : query + "/" + batchId;
             write(
                     batch,
-                    new StreamRows(patiently(client -> register(client, batch)), rules, batch.schema(), name),
+                    new StreamRows(
+                            patiently(client -> register(client, batch)), rules, batch.schema(), name, plan == null),
                     notes);
             notes.markSaved();
         } catch (IOException e) {
@@ -107,8 +111,7 @@ final class StreamSink implements Sink {
         while (!unfinished.isEmpty()) {
             Attempt attempt = Attempt.startingAt(patiently(
                     client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli()));
-            Attempt forgotten = attempt.forgotten(notes.attempts()).orElse(null);
-            notes.add(attempt);
+            Attempt forgotten = attempt.forgotten(notes.add(attempt)).orElse(null);
             List<StreamTask.Unfinished> left = Arrays.stream(sorted.mapPartitions(
                                     new StreamTask(target, rows, attempt, forgotten, confirmed, Map.copyOf(unfinished)))
                             .collectPartitions(unfinished.keySet().stream()

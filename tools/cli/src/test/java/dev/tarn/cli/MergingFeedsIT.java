@@ -134,7 +134,12 @@ class MergingFeedsIT {
 
         // As a run leaves it that took all three messages long ago, and died after saving two.
         long nowMs = System.currentTimeMillis();
-        String note = "tarn-2 caught up 0 writing to 3 from %d until %d".formatted(nowMs - Limits.ID_WINDOW_MS, nowMs);
+        String note = kafka.listConsumerGroupOffsets(name)
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(new TopicPartition(name, 0))
+                        .metadata()
+                + " writing to 3 from %d until %d".formatted(nowMs - Limits.ID_WINDOW_MS, nowMs);
         kafka.alterConsumerGroupOffsets(name, Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(0, note)))
                 .all()
                 .get();

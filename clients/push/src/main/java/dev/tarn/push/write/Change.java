@@ -5,50 +5,47 @@ import dev.tarn.proto.FieldUpdates;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write that a row asks for, with what a batch must know to combine it with others of its key.
+ * One write that a row asks for, with what a batch must know of it.
  *
  * @param write without its id
- * @param fields of a set
  * @param bytes about its size
  */
 public record Change(
         Kind kind,
         byte[] key,
         Write write,
-        @Nullable FieldUpdates fields,
         long bytes,
         @Nullable String id) {
     public enum Kind {
         /** A put or a delete. */
         WHOLE,
         SET,
-        /** An add or an append, which must not be repeated. */
-        MERGE
+        ADD,
+        APPEND
     }
 
     public static Change put(byte[] key, byte[] value) {
-        return new Change(Kind.WHOLE, key, Write.put(key, value), null, (long) key.length + value.length, null);
+        return new Change(Kind.WHOLE, key, Write.put(key, value), (long) key.length + value.length, null);
     }
 
     public static Change delete(byte[] key) {
-        return new Change(Kind.WHOLE, key, Write.delete(key), null, key.length, null);
+        return new Change(Kind.WHOLE, key, Write.delete(key), key.length, null);
     }
 
     static Change delete(byte[] key, long order) {
-        return new Change(Kind.WHOLE, key, Write.delete(key, order), null, key.length, null);
+        return new Change(Kind.WHOLE, key, Write.delete(key, order), key.length, null);
     }
 
-    static Change merge(byte[] key, Write write, FieldUpdates fields) {
-        return new Change(Kind.MERGE, key, write, null, (long) key.length + fields.getSerializedSize(), null);
+    static Change merge(Kind kind, byte[] key, Write write, FieldUpdates fields) {
+        return new Change(kind, key, write, (long) key.length + fields.getSerializedSize(), null);
     }
 
     public static Change set(byte[] key, FieldUpdates fields) {
-        return new Change(
-                Kind.SET, key, Write.set(key, fields), fields, (long) key.length + fields.getSerializedSize(), null);
+        return new Change(Kind.SET, key, Write.set(key, fields), (long) key.length + fields.getSerializedSize(), null);
     }
 
     public Change withId(String other) {
-        return new Change(kind, key, write, fields, bytes, other);
+        return new Change(kind, key, write, bytes, other);
     }
 
     public Write toWrite() {

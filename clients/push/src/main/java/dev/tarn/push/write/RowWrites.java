@@ -3,7 +3,6 @@ package dev.tarn.push.write;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.common.base.Utf8;
 import com.google.common.collect.MapMaker;
 import dev.tarn.client.Write;
 import dev.tarn.proto.Dataset;
@@ -11,6 +10,7 @@ import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.write.Change.Kind;
 import dev.tarn.push.write.WriteRules.Mode;
 import dev.tarn.records.AvroTypes;
 import dev.tarn.records.DatasetCodec;
@@ -88,7 +88,11 @@ public final class RowWrites {
         } else {
             changes.add(whole(key, row, cells));
         }
-        return rules.id() == null ? changes : withIds(changes, Cells.id(rules.id(), required(rules.id(), cells)));
+        if (rules.id() != null) {
+            String id = Cells.id(rules.id(), required(rules.id(), cells));
+            changes.replaceAll(change -> change.withId(WriteIds.ofUser(id, change, rules)));
+        }
+        return changes;
     }
 
     /** A delete that has only its message's time to be ordered by. */
@@ -131,20 +135,20 @@ public final class RowWrites {
     }
 
     private void merge(byte[] key, Row row, Map<String, Object> cells, List<Change> changes) {
-        if (hasFields(cells) || (rules.add().isEmpty() && rules.append().isEmpty())) {
+        if (hasFields(cells) || !rules.merges()) {
             requireOrder(cells);
             changes.add(Change.set(key, withoutApart(row).update(codec)));
         }
         Map<String, Object> amounts = present(rules.add(), cells);
         if (!amounts.isEmpty()) {
-            FieldUpdates fields = codec.updates().amounts(amounts);
-            changes.add(Change.merge(key, at(Write.add(key, fields), cells), fields));
+            FieldUpdates fields = codec.updates().rowAmounts(amounts);
+            changes.add(Change.merge(Kind.ADD, key, at(Write.add(key, fields), cells), fields));
         }
         Map<String, Object> items = present(rules.append(), cells);
         if (!items.isEmpty()) {
             items.replaceAll((name, cell) -> Cells.items(cell, field(name).schema()));
-            FieldUpdates fields = codec.updates().items(items);
-            changes.add(Change.merge(key, at(Write.append(key, fields, rules.keepLast()), cells), fields));
+            FieldUpdates fields = codec.updates().rowItems(items);
+            changes.add(Change.merge(Kind.APPEND, key, at(Write.append(key, fields, rules.keepLast()), cells), fields));
         }
     }
 
@@ -152,27 +156,14 @@ public final class RowWrites {
         return rules.at() == null ? merge : merge.at(Times.toInstant(required(rules.at(), cells)));
     }
 
-    /** Each write of a row needs an id of its own. */
-    private static List<Change> withIds(List<Change> changes, String id) {
-        if (id.isEmpty()) {
-            throw invalid("the id is empty");
-        }
-        for (int i = 0; i < changes.size(); i++) {
-            String own = i == 0 ? id : id + "/" + i;
-            Limits.check("An id's size in bytes", Utf8.encodedLength(own), Limits.WRITE_ID_BYTES);
-            changes.set(i, changes.get(i).withId(own));
-        }
-        return changes;
-    }
-
     private void requireOrder(Map<String, Object> cells) {
         if (!orderBy.isEmpty()) {
-            required(orderBy, cells);
+            var unused = order(cells);
         }
     }
 
     private long order(Map<String, Object> cells) {
-        return codec.orderColumn().of(required(orderBy, cells));
+        return codec.orderColumn().ofCell(required(orderBy, cells));
     }
 
     private Object required(String column, Map<String, Object> cells) {

@@ -69,8 +69,13 @@ public record WriteRules(
         }
     }
 
+    /** Whether rows add or append, and so must not be written twice. */
+    public boolean merges() {
+        return !add.isEmpty() || !append.isEmpty();
+    }
+
     /** Whether every column is a field of the value, so that a typed input's new ones can join the schema. */
     public boolean hasOnlyFields() {
-        return mode != Mode.DELETE && add.isEmpty() && append.isEmpty() && id == null && deleteIf == null;
+        return mode != Mode.DELETE && !merges() && id == null && deleteIf == null;
     }
 }

@@ -58,7 +58,7 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--from-beginning",
-            description = "Without offsets, read the whole topic even into a dataset that has streamed writes.")
+            description = "Without offsets, read the whole topic even if the dataset may have its messages already.")
     boolean fromBeginning;
 
     @Option(
@@ -69,7 +69,7 @@ public final class IngestCommand extends Subcommand {
 
     @Option(
             names = "--confirm",
-            description = "Go on though compaction may have dropped deletes, or a stopped batch may count twice.")
+            description = "Go on though deletes may be missed, a batch may count twice, or the dataset was restored.")
     boolean confirm;
 
     @Mixin

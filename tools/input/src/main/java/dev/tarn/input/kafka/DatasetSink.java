@@ -14,8 +14,6 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.CountedWrites;
-import dev.tarn.push.write.OptionNeeded;
-import dev.tarn.push.write.RowWrites;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,21 +23,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a {@link TopicFeed} does to a real dataset. */
-final class DatasetSink implements TopicFeed.Sink, AutoCloseable {
+final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+    private static final Duration STATE_PATIENCE = Duration.ofSeconds(10);
 
     private final TarnClient client;
     private final Ingest.Options options;
     private final SchemaPlan schemas;
     private final SourceTopic topic;
-    private final MessageDecoder decoder;
+    private final Screen screen;
     private final LogTime time;
-    private Dataset dataset;
+    private final Dataset dataset;
     /** If the log took a later write of a request and not an earlier one, that would land after it when sent again. */
     private WriteSequence sequence;
 
-    private long messages;
-    private long skipped;
     private boolean warnedOfHole;
 
     DatasetSink(TarnClient client, SchemaPlan schemas, SourceTopic topic, Ingest.Options options) {
@@ -50,43 +47,36 @@ final class DatasetSink implements TopicFeed.Sink, AutoCloseable {
         dataset = schemas.dataset();
         sequence = client.raw(name()).sequence();
         time = new LogTime(client, dataset);
-        decoder = new MessageDecoder(
-                new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), topic::forEachNear);
+        screen = new Screen(options, dataset, this, topic::forEachNear);
     }
 
     Ingest.Counts counts(long writes) {
-        return new Ingest.Counts(messages, skipped, writes);
+        return screen.counts(writes);
     }
 
     @Override
     public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
-        useNewestSchemas();
-        List<Change> changes = List.of();
-        try {
-            changes = decoder.decode(message);
-        } catch (TarnException e) {
-            String problem = "Topic %s, partition %d, offset %d: %s"
-                    .formatted(message.topic(), message.partition(), message.offset(), e.getMessage());
-            // Such a message isn't bad: an option is missing, and all like it would be lost.
-            if (e instanceof OptionNeeded) {
-                throw new TarnException(e.code(), problem, e);
-            }
-            if (!options.skipBad()) {
-                throw new TarnException(e.code(), problem + ". To pass over such messages, add --skip-bad", e);
-            }
-            skipped++;
-            LOG.warn("Skipped: {}", problem);
-        }
-        messages++;
-        return changes;
+        return screen.decode(message);
     }
 
-    /** A row that was whole may lack a column that a push has added since. */
-    private void useNewestSchemas() {
-        Dataset now = States.requireDataset(client.admin().state(), name(), dataset.getId());
-        if (now.getSchemasCount() > dataset.getSchemasCount()) {
-            dataset = now;
-            decoder.use(new RowWrites(now, options.rules()));
+    @Override
+    public Dataset dataset() {
+        return States.requireDataset(client.admin().state(), name(), dataset.getId());
+    }
+
+    @Override
+    public long catchUp(int partition) {
+        long end = topic.end(partition);
+        while (true) {
+            try {
+                await(client.admin().currentState(STATE_PATIENCE));
+                return end;
+            } catch (TarnException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                LOG.warn("A message doesn't fit, but the schema may be old. Waiting: {}", e.getMessage());
+            }
         }
     }
 
@@ -112,7 +102,7 @@ final class DatasetSink implements TopicFeed.Sink, AutoCloseable {
 
     @Override
     public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-        return CountedWrites.find(client, dataset, changes, fromMs, untilMs, options.confirm());
+        return CountedWrites.find(client, dataset(), changes, fromMs, untilMs, options.confirm());
     }
 
     @Override

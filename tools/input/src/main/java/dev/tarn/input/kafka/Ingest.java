@@ -5,17 +5,23 @@ import static dev.tarn.client.TarnClient.await;
 import com.google.common.base.Throwables;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.WriteRules;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -27,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Ingest {
     private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
     private static final long ASK_ENDS_EVERY_MS = 5_000;
+    private static final long BATCH_BYTES = 16 << 20;
 
     /** How a message's key names a row. */
     public enum KeyFormat {
@@ -42,8 +49,9 @@ public final class Ingest {
      * @param keys null to learn it from the messages
      * @param skipBad whether to pass over a message that doesn't fit, rather than stop at it
      * @param once whether to stop after the messages that are there at the start
-     * @param fromBeginning whether a group without offsets may replay the topic over writes that the dataset has
-     * @param confirm whether to go on where a delete may have been missed, or a batch may count twice
+     * @param fromBeginning whether a group without offsets may replay the topic over what the dataset has
+     * @param confirm whether to go on where a delete may have been missed, a batch may count twice, or the offsets are
+     *     those of an earlier dataset of this name
      */
     public record Options(
             String topic,
@@ -56,13 +64,14 @@ public final class Ingest {
             boolean fromBeginning,
             boolean confirm) {}
 
-    /** Messages read, of which some were skipped, and writes saved. A batch combines the writes of each key. */
+    /** Messages read, of which some were skipped, and writes saved. A batch leaves out what a later put undoes. */
     public record Counts(long messages, long skipped, long writes) {}
 
     private final Options options;
     private final Dataset dataset;
-    private final SourceTopic topic;
-    private final DatasetSink sink;
+    private final TarnClient client;
+    private final SchemaPlan schemas;
+    private final String defaultGroup;
 
     public Ingest(TarnClient client, String name, Options options) {
         Schema avro = options.avroSchema;
@@ -72,21 +81,21 @@ public final class Ingest {
         this.options = options;
         dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.
-        topic = new SourceTopic(
-                options.topic, "tarn-" + name + "-" + Long.toHexString(dataset.getId()), options.consumer);
-        sink = new DatasetSink(client, schemas, topic, options);
+        defaultGroup = "tarn-" + name + "-" + Long.toHexString(dataset.getId());
+        this.client = client;
+        this.schemas = schemas;
         schemas.register(client.admin());
     }
 
     /** Returns when told to stop, between two batches. */
     public Counts run(BooleanSupplier stop) {
-        try (sink;
+        try (SourceTopic topic = new SourceTopic(options.topic, defaultGroup, options.consumer);
+                DatasetSink sink = new DatasetSink(client, schemas, topic, options);
                 Consumer<byte[], byte[]> consumer = topic.newConsumer()) {
             long endsMs = sink.nowMs();
             Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
-            refuseUnaskedReplay(consumer, ends.keySet());
-            boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
-            TopicFeed feed = new TopicFeed(consumer, options.topic, topic.feedName(), ordered, sink);
+            refuseUnaskedReplay(topic, consumer, ends);
+            TopicFeed feed = newFeed(topic, consumer, sink);
             while (!stop.getAsBoolean()) {
                 try {
                     long nowMs = sink.nowMs();
@@ -98,8 +107,9 @@ public final class Ingest {
                     if (options.once && feed.hasSaved(ends)) {
                         break;
                     }
-                } catch (NoOffsetForPartitionException e) {
-                    consumer.seekToBeginning(e.partitions());
+                } catch (OffsetOutOfRangeException e) {
+                    topic.requireSameId();
+                    throw outOfRange(e, topic);
                 } catch (TimeoutException e) {
                     LOG.warn("The topic's cluster doesn't answer; trying again: {}", e.getMessage());
                 }
@@ -115,16 +125,60 @@ public final class Ingest {
         }
     }
 
+    private TopicFeed newFeed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink) {
+        Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
+        boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
+        return new TopicFeed(
+                consumer,
+                new Group(consumer, options.topic, ends, topic::requireSameId, options.confirm),
+                new TopicFeed.Settings(
+                        options.topic, topic.feedName(), ordered, options.rules.id() != null, BATCH_BYTES),
+                sink);
+    }
+
+    private static TarnException outOfRange(OffsetOutOfRangeException failure, SourceTopic topic) {
+        Map.Entry<TopicPartition, Long> first =
+                failure.offsetOutOfRangePartitions().entrySet().iterator().next();
+        TopicPartition source = first.getKey();
+        OffsetAndMetadata parted = failure instanceof LogTruncationException lost
+                ? lost.divergentOffsets().get(source)
+                : null;
+        long end = parted != null ? parted.offset() : topic.end(source.partition());
+        return end < first.getValue() ? Group.truncated(source, end) : Group.expired(source, first.getValue());
+    }
+
     /** Kafka forgets an idle group's offsets, after a week by default, and the next run then looks like a first one. */
-    private void refuseUnaskedReplay(Consumer<byte[], byte[]> consumer, Set<TopicPartition> partitions) {
-        if (dataset.getStreamed()
-                && !options.fromBeginning
-                && consumer.committed(partitions).values().stream().allMatch(Objects::isNull)) {
+    private void refuseUnaskedReplay(
+            SourceTopic topic, Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends) {
+        if (options.fromBeginning
+                || consumer.committed(ends.keySet()).values().stream().anyMatch(Objects::nonNull)) {
+            return;
+        }
+        String name = dataset.getSpec().getName();
+        if (dataset.getStreamed()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
-                    dataset.getSpec().getName() + " has streamed writes, but the consumer group has no offsets in "
+                    name + " has streamed writes, but the consumer group has no offsets in "
                             + options.topic + ": it is new to the topic, or they have expired. Old messages would"
                             + " overwrite newer values, and expired ones be missed. To go ahead, add --from-beginning");
+        }
+        Version version = States.currentVersion(dataset);
+        if (version.getPushId() == 0 || consumer.beginningOffsets(ends.keySet()).equals(ends)) {
+            return;
+        }
+        // A restored dataset has a new id, and all that it was fed is in its push.
+        List<String> earlier = topic.groups(Pattern.compile(Pattern.quote("tarn-" + name + "-") + "[0-9a-f]{8,16}"));
+        boolean goesByEventTime = options.rules.at() != null
+                && States.push(dataset, version.getPushId())
+                        .filter(Push::hasEventsFromMs)
+                        .isPresent();
+        if (!earlier.isEmpty() || (options.rules.merges() && !goesByEventTime)) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The consumer group has no offsets in " + options.topic + ", and the rows that were pushed to "
+                            + name + " may already hold its messages, as after a restore. To go on where "
+                            + (earlier.isEmpty() ? "an earlier group" : "the group " + String.join(" or ", earlier))
+                            + " stopped, give it as group.id. To read all of them, add --from-beginning");
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tarn.input.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tarn.input.ExactAvroReader;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -41,7 +42,7 @@ final class MessageDecoder {
     MessageDecoder(
             RowWrites writes, @Nullable Schema avroSchema, @Nullable KeyFormat keyFormat, Neighbours neighbours) {
         this.writes = writes;
-        this.avro = avroSchema == null ? null : new GenericDatumReader<>(avroSchema);
+        this.avro = avroSchema == null ? null : new ExactAvroReader(avroSchema);
         this.keys = new MessageKeys(keyFormat);
         this.neighbours = neighbours;
     }
@@ -59,20 +60,17 @@ final class MessageDecoder {
             return List.of(Change.put(messageKey(message), message.value()));
         }
         Row row = parse(message.value());
-        byte[] key = rowKey(message, row);
-        return writes.of(key != null ? key : messageKey(message), row);
+        return writes.hasKey(row) ? ownKeyed(message, row) : writes.of(messageKey(message), row);
     }
 
-    /** Null unless the row has the key columns. */
-    private byte @Nullable [] rowKey(ConsumerRecord<byte[], byte[]> message, Row row) {
-        if (!writes.hasKey(row)) {
-            return null;
-        }
+    /** For a row that has the key columns. Only one that fits shows what message keys mean. */
+    private List<Change> ownKeyed(ConsumerRecord<byte[], byte[]> message, Row row) {
         byte[] key = row.key(codec());
+        List<Change> changes = writes.of(key, row);
         if (message.key() != null) {
             keys.learn(message.key(), key, codec().keys());
         }
-        return key;
+        return changes;
     }
 
     private byte[] messageKey(ConsumerRecord<byte[], byte[]> message) {
@@ -91,8 +89,9 @@ final class MessageDecoder {
 
     private void learnFrom(ConsumerRecord<byte[], byte[]> message) {
         try {
-            if (message.value() != null) {
-                var _ = rowKey(message, parse(message.value()));
+            Row row = message.value() == null ? null : parse(message.value());
+            if (row != null && writes.hasKey(row)) {
+                var _ = ownKeyed(message, row);
             }
         } catch (TarnException bad) {
             // It teaches nothing, and is reported when its turn comes.

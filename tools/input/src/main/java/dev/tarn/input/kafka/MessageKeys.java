@@ -47,16 +47,14 @@ final class MessageKeys {
     }
 
     void learn(byte[] messageKey, byte[] rowKey, KeyCodec codec) {
-        if (stranger != null) {
+        if (given != null || stranger != null) {
             return;
         }
         Readings readings = read(messageKey, codec);
-        KeyFormat format = given != null ? given : learned;
-        if (readings.doubtful && format == null) {
+        if (readings.doubtful && learned == null) {
             learned = Arrays.equals(readings.text, rowKey) ? KeyFormat.TEXT : KeyFormat.JSON;
-            format = learned;
         }
-        if (!Arrays.equals(choose(readings, format), rowKey)) {
+        if (!Arrays.equals(choose(readings, learned), rowKey)) {
             stranger = show(messageKey) + " for the row " + codec.toJson(rowKey);
         }
     }
@@ -64,9 +62,9 @@ final class MessageKeys {
     /** The row that a message's key names. Refuses a key that may name another. */
     byte[] rowKey(byte[] messageKey, KeyCodec codec) {
         if (stranger != null) {
-            throw invalid(
-                    "the write would miss its row, since this topic's message keys are not the key columns: it has "
-                            + stranger);
+            throw new OptionNeeded(
+                    "the write would miss its row if this topic's message keys are not the key columns, and it has "
+                            + stranger + ". If that was a stray message, add --keys text or --keys json");
         }
         Readings readings = read(messageKey, codec);
         KeyFormat format = given != null ? given : learned;

@@ -1,5 +1,7 @@
 package dev.tarn.input.kafka;
 
+import static java.lang.Character.MAX_RADIX;
+
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.regex.Matcher;
@@ -10,42 +12,75 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a feed leaves for the next one, in the metadata of a partition's committed offset. Times are on the log's clock.
  *
+ * @param origin null if Kafka's tools or an earlier release wrote the offset
  * @param caughtUpMs all messages that the partition had by then lie before the offset; 0 if unknown
  * @param intent the batch that starts at the offset, if some of it may have been written
  */
-record Note(long caughtUpMs, @Nullable Intent intent) {
+record Note(
+        @Nullable Origin origin, long caughtUpMs, @Nullable Intent intent) {
+    static final Note NONE = new Note(null, 0, null);
+
     private static final String NUMBER = "([0-9]{1,18})";
+    private static final String ID = "([0-9a-z]{1,13})";
     private static final Pattern FORMAT_1 = Pattern.compile("tarn-1 writing to " + NUMBER + " until " + NUMBER);
-    private static final Pattern FORMAT_2 = Pattern.compile(
-            "tarn-2 caught up " + NUMBER + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
+    private static final Pattern FORMATS_2_AND_3 = Pattern.compile("tarn-(?:2|3 dataset (\\S+) " + ID
+            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + ") caught up " + NUMBER
+            + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
+
+    /** What is fed from what. A topic or a dataset that is made again has another id. */
+    record Ends(String dataset, long datasetId, String topicId) {}
+
+    /**
+     * @param partitions how many the topic had when the group began
+     * @param pass starts the ids of the partition's writes; see {@link Progress#pass}
+     */
+    record Origin(Ends ends, int partitions, long pass) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
     record Intent(long end, long fromMs, long untilMs) {}
 
     static Note parse(TopicPartition source, String text) {
         if (text.isEmpty()) {
-            return new Note(0, null);
+            return NONE;
         }
         Matcher old = FORMAT_1.matcher(text);
         if (old.matches()) {
-            return new Note(0, new Intent(number(old, 1), number(old, 2), number(old, 2)));
+            return new Note(null, 0, new Intent(number(old, 1), number(old, 2), number(old, 2)));
         }
-        Matcher parts = FORMAT_2.matcher(text);
+        Matcher parts = FORMATS_2_AND_3.matcher(text);
         if (!parts.matches()) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The group's offset of " + source + " is from another program or a newer Tarn: '" + text + "'");
         }
         return new Note(
-                number(parts, 1),
-                parts.group(2) == null ? null : new Intent(number(parts, 2), number(parts, 3), number(parts, 4)));
+                parts.group(1) == null
+                        ? null
+                        : new Origin(
+                                new Ends(parts.group(1), id(parts, 2), parts.group(3)),
+                                (int) number(parts, 4),
+                                id(parts, 5)),
+                number(parts, 6),
+                parts.group(7) == null ? null : new Intent(number(parts, 7), number(parts, 8), number(parts, 9)));
     }
 
     String text() {
-        return "tarn-2 caught up " + caughtUpMs
+        return (origin == null
+                        ? "tarn-2"
+                        : "tarn-3 dataset " + origin.ends.dataset + " " + text(origin.ends.datasetId) + " topic "
+                                + origin.ends.topicId + " of " + origin.partitions + " pass " + text(origin.pass))
+                + " caught up " + caughtUpMs
                 + (intent == null
                         ? ""
                         : " writing to " + intent.end + " from " + intent.fromMs + " until " + intent.untilMs);
+    }
+
+    static String text(long id) {
+        return Long.toUnsignedString(id, MAX_RADIX);
+    }
+
+    private static long id(Matcher parts, int group) {
+        return Long.parseUnsignedLong(parts.group(group), MAX_RADIX);
     }
 
     private static long number(Matcher parts, int group) {

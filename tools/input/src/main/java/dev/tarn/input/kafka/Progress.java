@@ -1,6 +1,8 @@
 package dev.tarn.input.kafka;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * feed was caught up less than that time ago.
  */
 final class Progress {
+    /** The pass of a batch that an earlier release left unfinished, whose ids had none. */
+    static final long NO_PASS = 0;
+
     private record End(long offset, long timeMs) {}
 
     private long messages;
@@ -20,10 +25,41 @@ final class Progress {
     private long caughtUpMs;
     private @Nullable End goal;
 
-    /** Goes on from an earlier feed's commit. */
-    void resume(long offset, long caughtUpMs) {
-        this.skipped = offset;
-        this.caughtUpMs = caughtUpMs;
+    private long pass;
+    private OffsetAndMetadata read;
+    private OffsetAndMetadata saved;
+
+    Progress(Group.Start start) {
+        Note note = start.note();
+        read = start.position();
+        saved = read;
+        skipped = start.committed() ? read.offset() : null;
+        caughtUpMs = note.caughtUpMs();
+        pass = note.origin() != null ? note.origin().pass() : note.intent() != null ? NO_PASS : newPass();
+    }
+
+    /**
+     * Drawn anew wherever the offset has no note. So messages that an operator has moved the group back to count again,
+     * and are not taken for repeats.
+     */
+    long pass() {
+        return pass;
+    }
+
+    /** The position after all that was polled, with the leader's epoch before it. */
+    OffsetAndMetadata read() {
+        return read;
+    }
+
+    /** The same, of the last batch that was saved. */
+    OffsetAndMetadata saved() {
+        return saved;
+    }
+
+    void polledTo(OffsetAndMetadata position) {
+        if (position.offset() > read.offset()) {
+            read = position;
+        }
     }
 
     void countMessage() {
@@ -31,7 +67,8 @@ final class Progress {
     }
 
     /** If there is a hole since the last call, {@code checkHole} gets the greatest age that its messages can have. */
-    void readTo(long position, long nowMs, LongConsumer checkHole) {
+    void checkHoles(long nowMs, LongConsumer checkHole) {
+        long position = read.offset();
         if (skipped == null && messages == 0) {
             return;
         }
@@ -52,8 +89,13 @@ final class Progress {
         }
     }
 
-    /** All before the position is saved. Returns whether that moved {@link #caughtUpMs}. */
-    boolean savedTo(long position) {
+    /** All that was read is saved. Returns whether that moved {@link #caughtUpMs}. */
+    boolean markSaved() {
+        long position = read.offset();
+        saved = read;
+        if (pass == NO_PASS) {
+            pass = newPass();
+        }
         if (goal == null || position < goal.offset) {
             return false;
         }
@@ -68,5 +110,9 @@ final class Progress {
     /** See {@link Note}. */
     long caughtUpMs() {
         return caughtUpMs;
+    }
+
+    private static long newPass() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     }
 }

@@ -7,18 +7,19 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,19 +32,25 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A topic of the user's own Kafka cluster. */
-final class SourceTopic {
+final class SourceTopic implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SourceTopic.class);
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final int NEIGHBOURS = 500;
+    /** Kafka bounds a poll's bytes only as they are packed, and each message may unpack to 16 MiB. */
+    private static final int MESSAGES_PER_POLL = 8;
+
     private static final long KAFKA_TOMBSTONE_LIFE_MS = Duration.ofDays(1).toMillis();
 
     private final String topic;
     private final Map<String, Object> settings = new HashMap<>();
+    private final Admin admin;
+    private final Supplier<Uuid> id = Suppliers.memoize(this::askId);
     private final Supplier<Long> tombstoneLifeMs =
             Suppliers.memoizeWithExpiration(this::askTombstoneLifeMs, Duration.ofMinutes(1));
 
@@ -51,26 +58,61 @@ final class SourceTopic {
         this.topic = topic;
         settings.put(ConsumerConfig.GROUP_ID_CONFIG, defaultGroup);
         settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        // Messages that expired unread are an error, not something to pass over.
-        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         settings.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
-        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Limits.KEYS_PER_REQUEST);
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.putAll(given);
         // The feed's safety rests on these.
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MESSAGES_PER_POLL);
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
         settings.put(ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, RangeAssignor.class.getName());
+        // Plug-ins for security read settings that Kafka itself doesn't know.
+        admin = Admin.create(Maps.filterKeys(
+                settings,
+                name -> AdminClientConfig.configNames().contains(name)
+                        || !ConsumerConfig.configNames().contains(name)));
     }
 
     /** Differs between clusters, topics and groups, and for a topic that is made again. */
     String feedName() {
-        String cluster = ask(admin -> admin.describeCluster().clusterId());
-        Uuid id = ask(admin -> admin.describeTopics(List.of(topic))
-                .allTopicNames()
-                .thenApply(all -> requireNonNull(all.get(topic)).topicId()));
-        String all = cluster + "/" + topic + "/" + id + "/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG);
+        String cluster = ask(admin.describeCluster().clusterId());
+        String all = cluster + "/" + topic + "/" + id() + "/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG);
         return Long.toUnsignedString(KeyHash.of(all.getBytes(UTF_8)), Character.MAX_RADIX);
+    }
+
+    /** As it was when first asked. */
+    String id() {
+        return id.get().toString();
+    }
+
+    void requireSameId() {
+        if (!askId().equals(id.get())) {
+            throw deleted();
+        }
+    }
+
+    /** The offset that the partition's next message will get. */
+    long end(int partition) {
+        TopicPartition source = new TopicPartition(topic, partition);
+        return ask(admin.listOffsets(Map.of(source, OffsetSpec.latest())).partitionResult(source))
+                .offset();
+    }
+
+    /** The groups that have offsets in the topic, of those with such names that this user may see. */
+    List<String> groups(Pattern names) {
+        return ask(admin.listGroups().valid()).stream()
+                .map(GroupListing::groupId)
+                .filter(names.asMatchPredicate())
+                .filter(group ->
+                        ask(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).keySet().stream()
+                                .anyMatch(source -> source.topic().equals(topic)))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
     }
 
     Consumer<byte[], byte[]> newConsumer() {
@@ -120,7 +162,7 @@ final class SourceTopic {
     private long askTombstoneLifeMs() {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try {
-            Config config = ask(admin ->
+            Config config = ask(
                     admin.describeConfigs(List.of(resource)).all().thenApply(all -> requireNonNull(all.get(resource))));
             return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
                     ? Long.parseLong(
@@ -133,17 +175,26 @@ final class SourceTopic {
         }
     }
 
-    private <T> T ask(Function<Admin, KafkaFuture<T>> question) {
-        // Plug-ins for security read settings that Kafka itself doesn't know.
-        Map<String, Object> forAdmin = Maps.filterKeys(
-                settings,
-                name -> AdminClientConfig.configNames().contains(name)
-                        || !ConsumerConfig.configNames().contains(name));
-        try (Admin admin = Admin.create(forAdmin)) {
-            return question.apply(admin)
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+    private Uuid askId() {
+        try {
+            return requireNonNull(ask(admin.describeTopics(List.of(topic)).allTopicNames())
+                            .get(topic))
+                    .topicId();
+        } catch (UnknownTopicOrPartitionException e) {
+            throw deleted();
+        }
+    }
+
+    private TarnException deleted() {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "Topic " + topic + " was deleted, with any messages that were still unread. To read a new one of its"
+                        + " name, start again with --from-beginning");
+    }
+
+    private static <T> T ask(KafkaFuture<T> answer) {
+        try {
+            return answer.toCompletionStage().toCompletableFuture().join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof KafkaException known ? known : e;
         }

@@ -9,24 +9,27 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
+import dev.tarn.push.write.Change.Kind;
+import dev.tarn.push.write.WriteIds;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +67,7 @@ final class TopicFeed {
         /** Throws unless all are saved within the window; with OUTCOME_UNKNOWN if some may yet be. */
         void write(List<Change> changes, long fromMs, long untilMs);
 
-        /** Tells which of these changes, all with ids, counted between two times that have passed. */
+        /** Tells which of these changes counted between two times that have passed. */
         Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs);
 
         /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
@@ -75,20 +78,34 @@ final class TopicFeed {
         void waitUntil(long timeMs, String reason);
     }
 
+    /**
+     * @param name differs from that of any other feed of the dataset
+     * @param ordered whether a column decides which write wins
+     * @param hasIds whether rows bring their own
+     * @param batchBytes it polls until a batch has about so many
+     */
+    record Settings(String topic, String name, boolean ordered, boolean hasIds, long batchBytes) {}
+
     private final Consumer<byte[], byte[]> consumer;
+    private final Group group;
     private final Sink sink;
-    private final String name;
+    private final Settings settings;
     private final Batch batch;
     private final Map<TopicPartition, Progress> assigned = new HashMap<>();
-    private final Map<TopicPartition, Long> starts = new HashMap<>();
+    private final Set<TopicPartition> inBatch = new HashSet<>();
     private final Map<TopicPartition, Long> mustReach = new HashMap<>();
     /** Partitions whose progress is saved, but not yet committed. */
     private final Map<TopicPartition, OffsetAndMetadata> saved = new HashMap<>();
 
     private PeekingIterator<ConsumerRecord<byte[], byte[]>> polled =
             Iterators.peekingIterator(Collections.emptyIterator());
+    private Map<TopicPartition, OffsetAndMetadata> polledTo = Map.of();
+    /** Partitions that were assigned, and whose notes have yet to be read. */
+    private @Nullable Set<TopicPartition> arrived;
+
     private boolean joined;
-    private boolean notesRead = true;
+    private int batchMessages;
+    private long batchBytes;
     private long writes;
     /** No earlier write whose outcome is unknown can count from this time on. */
     private long clearFromMs;
@@ -97,13 +114,14 @@ final class TopicFeed {
     /** The same, from this time on. */
     private long sentUntilMs;
 
-    /** @param name differs from that of any other feed of the dataset, and starts the ids of its writes */
-    TopicFeed(Consumer<byte[], byte[]> consumer, String topic, String name, boolean ordered, Sink sink) {
+    TopicFeed(Consumer<byte[], byte[]> consumer, Group group, Settings settings, Sink sink) {
         this.consumer = consumer;
+        this.group = group;
         this.sink = sink;
-        this.name = name;
-        this.batch = new Batch(ordered);
-        consumer.subscribe(List.of(topic), new Rebalances());
+        this.settings = settings;
+        // A row with its own id may be a repeat, which must undo nothing.
+        this.batch = new Batch(!settings.ordered && !settings.hasIds);
+        consumer.subscribe(List.of(settings.topic), new Rebalances());
     }
 
     long writes() {
@@ -113,38 +131,31 @@ final class TopicFeed {
     /** Whether all messages below the offsets are saved, on the partitions that this member has. */
     boolean hasSaved(Map<TopicPartition, Long> ends) {
         return joined
-                && notesRead
+                && arrived == null
                 && !polled.hasNext()
-                && starts.isEmpty()
+                && inBatch.isEmpty()
                 && mustReach.isEmpty()
-                && assigned.keySet().stream()
-                        .allMatch(source -> consumer.position(source) >= ends.getOrDefault(source, 0L));
+                && assigned.keySet().stream().allMatch(source -> position(source) >= ends.getOrDefault(source, 0L));
     }
 
     /**
-     * Polls once, and writes the batch if it is complete.
+     * Reads what has arrived, and writes the batch if it is complete.
      *
      * @param ends of the partitions, as they were at {@code endsMs} or later
      */
     void step(Map<TopicPartition, Long> ends, long endsMs) {
-        if (!polled.hasNext()) {
-            polled = Iterators.peekingIterator(consumer.poll(POLL).iterator());
-        }
-        // If a message can't be decoded for now, the next step goes on with it.
-        for (; polled.hasNext(); polled.next()) {
-            take(requireNonNull(polled.peek()));
-        }
-        if (!notesRead) {
-            readNotes();
+        boolean more = read(POLL);
+        while (more && batchMessages < Limits.KEYS_PER_REQUEST && batchBytes < settings.batchBytes) {
+            more = read(Duration.ZERO);
         }
         long nowMs = sink.nowMs();
         assigned.forEach((source, progress) -> {
-            progress.readTo(consumer.position(source), nowMs, ageMs -> sink.checkHole(source, ageMs));
+            progress.checkHoles(nowMs, ageMs -> sink.checkHole(source, ageMs));
             if (ends.containsKey(source) && endsMs > progress.caughtUpMs()) {
                 progress.aimAt(ends.get(source), endsMs);
             }
         });
-        mustReach.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
+        mustReach.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue());
         if (mustReach.isEmpty()) {
             consumer.resume(consumer.paused());
             save();
@@ -158,39 +169,92 @@ final class TopicFeed {
 
     /** Records that the last batch is saved, so that the next run needn't repeat it. */
     void finish() {
-        if (!saved.isEmpty() && commit(saved)) {
+        if (!saved.isEmpty() && group.commit(saved)) {
             saved.clear();
+        }
+    }
+
+    /** Adds one poll's messages to the batch, and returns whether there were any. */
+    private boolean read(Duration timeout) {
+        if (!polled.hasNext() && arrived == null) {
+            poll(timeout);
+        }
+        if (arrived != null) {
+            readNotes(arrived);
+        }
+        boolean any = polled.hasNext();
+        // If a message can't be decoded for now, the next step goes on with it.
+        for (; polled.hasNext(); polled.next()) {
+            take(requireNonNull(polled.peek()));
+        }
+        polledTo.forEach((source, position) -> progress(source).polledTo(position));
+        polledTo = Map.of();
+        return any;
+    }
+
+    private void poll(Duration timeout) {
+        try {
+            ConsumerRecords<byte[], byte[]> messages = consumer.poll(timeout);
+            polled = Iterators.peekingIterator(messages.iterator());
+            polledTo = messages.nextOffsets();
+        } catch (NoOffsetForPartitionException e) {
+            // Where such a partition starts is settled with the notes.
+            if (arrived == null) {
+                throw e;
+            }
         }
     }
 
     private void take(ConsumerRecord<byte[], byte[]> message) {
         TopicPartition source = new TopicPartition(message.topic(), message.partition());
         List<Change> changes = sink.decode(message);
-        starts.putIfAbsent(source, message.offset());
-        progress(source).countMessage();
-        for (int part = 0; part < changes.size(); part++) {
-            batch.add(changes.get(part), name + "-" + message.partition() + "-" + message.offset() + "-" + part);
+        Progress progress = progress(source);
+        inBatch.add(source);
+        progress.countMessage();
+        batchMessages++;
+        for (int place = 0; place < changes.size(); place++) {
+            add(changes.get(place), place, message, progress.pass());
         }
     }
 
-    private void readNotes() {
-        consumer.committed(assigned.keySet()).forEach((source, commit) -> {
-            if (commit == null) {
-                return;
-            }
-            Note note = Note.parse(source, commit.metadata());
-            progress(source).resume(commit.offset(), note.caughtUpMs());
-            if (note.intent() != null) {
-                mustReach.put(source, note.intent().end());
-                firstSentMs = Math.min(firstSentMs, note.intent().fromMs());
-                sentUntilMs = Math.max(sentUntilMs, note.intent().untilMs());
-                keepClearOf(note.intent().untilMs());
+    private void add(Change change, int place, ConsumerRecord<byte[], byte[]> message, long pass) {
+        // Rows' own ids outlast a pass, so those of the tombstones between them must too.
+        String feed = pass == Progress.NO_PASS || settings.hasIds
+                ? settings.name + "-" + message.partition()
+                : Note.text(pass);
+        String row = feed + "-" + message.offset();
+        String id;
+        // Earlier releases joined a key's sets under the last one's id, so those are all sent anew.
+        if (pass == Progress.NO_PASS && (settings.hasIds || settings.ordered || change.kind() != Kind.SET)) {
+            id = WriteIds.byPlace(row, change, place);
+        } else if (change.id() != null) {
+            id = change.id();
+        } else {
+            // A topic that has lost its end gives an offset to another message, but under another epoch.
+            id = WriteIds.of(row + "-" + message.leaderEpoch().orElse(0), change);
+        }
+        batch.add(change.withId(id));
+        batchBytes += change.bytes();
+    }
+
+    private void readNotes(Set<TopicPartition> partitions) {
+        group.starts(partitions).forEach((source, start) -> {
+            Progress progress = new Progress(start);
+            assigned.put(source, progress);
+            Intent intent = start.note().intent();
+            if (intent != null) {
+                mustReach.put(source, intent.end());
+                firstSentMs = Math.min(firstSentMs, intent.fromMs());
+                sentUntilMs = Math.max(sentUntilMs, intent.untilMs());
+                keepClearOf(intent.untilMs());
+            } else if (start.note().origin() == null) {
+                saved.put(source, group.offset(progress.saved(), progress, null));
             }
         });
         if (!mustReach.isEmpty()) {
             sink.waitUntil(clearFromMs, "An earlier run stopped in the middle of a batch");
         }
-        notesRead = true;
+        arrived = null;
     }
 
     private void keepClearOf(long untilMs) {
@@ -198,14 +262,13 @@ final class TopicFeed {
     }
 
     private void save() {
-        boolean idle = starts.isEmpty();
+        boolean idle = inBatch.isEmpty();
         if (!idle && !saveBatch()) {
             return;
         }
         assigned.forEach((source, progress) -> {
-            long position = consumer.position(source);
-            if (progress.savedTo(position) || starts.containsKey(source)) {
-                saved.put(source, offset(source, position, null));
+            if (progress.markSaved() || inBatch.contains(source)) {
+                saved.put(source, group.offset(progress.saved(), progress, null));
             }
         });
         forgetBatch();
@@ -222,7 +285,7 @@ final class TopicFeed {
             long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
             long earlierUntilMs = sentUntilMs;
             firstSentMs = Math.min(firstSentMs, fromMs);
-            if (!commit(intent(untilMs))) {
+            if (!group.commit(intent(untilMs))) {
                 return false;
             }
             saved.clear();
@@ -233,13 +296,13 @@ final class TopicFeed {
 
     private Map<TopicPartition, OffsetAndMetadata> intent(long untilMs) {
         Map<TopicPartition, OffsetAndMetadata> intent = new HashMap<>(saved);
-        starts.forEach((source, start) ->
-                intent.put(source, offset(source, start, new Intent(consumer.position(source), firstSentMs, untilMs))));
+        for (TopicPartition source : inBatch) {
+            Progress progress = progress(source);
+            intent.put(
+                    source,
+                    group.offset(progress.saved(), progress, new Intent(position(source), firstSentMs, untilMs)));
+        }
         return intent;
-    }
-
-    private OffsetAndMetadata offset(TopicPartition source, long offset, @Nullable Intent intent) {
-        return new OffsetAndMetadata(offset, new Note(progress(source).caughtUpMs(), intent).text());
     }
 
     /** Removes the requests that it saves. */
@@ -269,39 +332,32 @@ final class TopicFeed {
     }
 
     private Predicate<Change> counted(Queue<List<Change>> requests, long untilMs) {
-        List<Change> withIds = requests.stream()
-                .flatMap(List::stream)
-                .filter(change -> change.id() != null)
-                .toList();
-        return withIds.isEmpty() ? change -> false : sink.counted(withIds, firstSentMs, untilMs);
+        List<Change> all = requests.stream().flatMap(List::stream).toList();
+        return all.isEmpty() ? change -> false : sink.counted(all, firstSentMs, untilMs);
     }
 
     private void forgetBatch() {
         batch.clear();
-        starts.clear();
+        inBatch.clear();
+        batchMessages = 0;
+        batchBytes = 0;
         firstSentMs = NEVER;
         sentUntilMs = 0;
     }
 
     private Progress progress(TopicPartition source) {
-        return assigned.computeIfAbsent(source, _ -> new Progress());
+        return requireNonNull(assigned.get(source));
     }
 
-    private boolean commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        try {
-            consumer.commitSync(offsets);
-            return true;
-        } catch (CommitFailedException | RebalanceInProgressException e) {
-            return false;
-        }
+    private long position(TopicPartition source) {
+        return progress(source).read().offset();
     }
 
     private final class Rebalances implements ConsumerRebalanceListener {
         @Override
         public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-            partitions.forEach(TopicFeed.this::progress);
+            arrived = Set.copyOf(partitions);
             joined = true;
-            notesRead = false;
         }
 
         @Override
@@ -314,6 +370,7 @@ final class TopicFeed {
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
             List.of(assigned, mustReach, saved).forEach(Map::clear);
             forgetBatch();
+            arrived = null;
             joined = false;
         }
     }

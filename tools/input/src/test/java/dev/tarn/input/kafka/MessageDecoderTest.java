@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tarn.input.kafka.Ingest.KeyFormat;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
 import java.util.ArrayList;
@@ -67,6 +68,20 @@ class MessageDecoderTest {
         neighbours.add(message("user:ann", ROW));
         assertThatThrownBy(() -> rowKey(decoder(null), "user:ann", null))
                 .hasMessageContainingAll("would miss its row", "user:ann");
+    }
+
+    @Test
+    void aStrayMessageGetsNoDeleteSkipped() {
+        MessageDecoder running = decoder(null);
+        assertThatThrownBy(() -> rowKey(running, "test", "{'id':'probe','n':'x'}"))
+                .hasMessageContaining("'n'");
+        assertThat(rowKey(running, "ann", null)).isEqualTo("ann");
+        rowKey(running, "test", ROW);
+        assertThatThrownBy(() -> rowKey(running, "ann", null)).isInstanceOf(OptionNeeded.class);
+
+        MessageDecoder told = decoder(KeyFormat.TEXT);
+        rowKey(told, "test", ROW);
+        assertThat(rowKey(told, "ann", null)).isEqualTo("ann");
     }
 
     private MessageDecoder decoder(KeyFormat keys) {

@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
@@ -81,17 +82,51 @@ class TopicFeedTest {
     }
 
     @Test
+    void noPutCountsAgainOverWhatAnotherWriterHasDoneSince() {
+        for (long seed = 0; seed < 20; seed++) {
+            Set<String> ids = new HashSet<>();
+            List<String> counted = new ArrayList<>();
+            new World(seed, true, true) {
+                @Override
+                void apply(Change change) {
+                    if (change.id() == null || ids.add(change.id())) {
+                        counted.add(change.key()[0] + "@" + offsets.get(change.write()));
+                    }
+                }
+
+                @Override
+                public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
+                    return change -> ids.contains(change.id());
+                }
+            }.run();
+            assertThat(counted).as("seed %d", seed).isNotEmpty().doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void finishesAnEarlierReleasesBatchUnderItsIdsAndRewritesItsNote() {
+        Counters world = new Counters(1, true, true);
+        PARTITIONS.forEach(source -> world.commits.put(
+                source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
+        assertThat(world.endsRight()).isTrue();
+        assertThat(world.lastSeenMs).containsKey("feed-0-49-0").doesNotContainKey("feed-0-299-0");
+        assertThat(world.commits.values()).allMatch(commit -> commit.metadata().startsWith("tarn-3 dataset d "));
+    }
+
+    @Test
     void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
         List<Long> ages = new ArrayList<>();
-        Progress progress = new Progress();
-        progress.resume(10, 1_000);
+        Progress progress = new Progress(new Group.Start(new OffsetAndMetadata(10), true, new Note(null, 1_000, null)));
         progress.countMessage();
-        progress.readTo(11, 5_000, ages::add);
+        progress.polledTo(new OffsetAndMetadata(11));
+        progress.checkHoles(5_000, ages::add);
         progress.aimAt(20, 5_000);
-        assertThat(progress.savedTo(11)).isFalse();
-        progress.readTo(20, 6_000, ages::add);
-        assertThat(progress.savedTo(20)).isTrue();
-        progress.readTo(21, 7_000, ages::add);
+        assertThat(progress.markSaved()).isFalse();
+        progress.polledTo(new OffsetAndMetadata(20));
+        progress.checkHoles(6_000, ages::add);
+        assertThat(progress.markSaved()).isTrue();
+        progress.polledTo(new OffsetAndMetadata(21));
+        progress.checkHoles(7_000, ages::add);
         assertThat(ages).containsExactly(5_000L, 2_000L);
     }
 
@@ -109,6 +144,7 @@ class TopicFeedTest {
         final boolean keepsIds;
         boolean looksBack;
         final int[] kinds;
+        final IdentityHashMap<Write, FieldUpdates> fields = new IdentityHashMap<>();
         final List<Landed> log = new ArrayList<>();
         final Map<String, Long> lastSeenMs = new HashMap<>();
         final Map<Byte, Map<String, Long>> rows = new HashMap<>();
@@ -134,23 +170,23 @@ class TopicFeedTest {
         List<Change> changes(byte name, long offset) {
             byte[] key = {name};
             int kind = kinds[(int) offset];
-            Change add = new Change(Change.Kind.MERGE, key, Write.delete(key), null, 1, null);
+            Change add = new Change(Change.Kind.ADD, key, Write.delete(key), 1, null);
             FieldUpdates field = FieldUpdates.newBuilder()
                     .setSchemaId(kind % 3)
                     .putFields("f" + kind % 2, ByteString.copyFrom(Longs.toByteArray(offset)))
                     .build();
-            return kind == 0
-                    ? List.of(Change.delete(key))
-                    : kind < 20 ? List.of(Change.set(key, field), add) : List.of(add);
+            Change set = Change.set(key, field);
+            fields.put(set.write(), field);
+            return kind == 0 ? List.of(Change.delete(key)) : kind < 20 ? List.of(set, add) : List.of(add);
         }
 
-        static void apply(Change change, Map<Byte, Map<String, Long>> rows) {
+        void apply(Change change, Map<Byte, Map<String, Long>> rows) {
             Map<String, Long> row = rows.computeIfAbsent(change.key()[0], _ -> new HashMap<>());
             switch (change.kind()) {
                 case WHOLE -> row.clear();
-                case MERGE -> row.merge("count", 1L, Long::sum);
+                case ADD, APPEND -> row.merge("count", 1L, Long::sum);
                 case SET ->
-                    change.fields()
+                    fields.get(change.write())
                             .getFieldsMap()
                             .forEach((name, value) -> row.put(name, Longs.fromByteArray(value.toByteArray())));
             }
@@ -201,7 +237,7 @@ class TopicFeedTest {
         final boolean keepsNotes;
         final int[] keys;
         final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-        final IdentityHashMap<Change, Long> offsets = new IdentityHashMap<>();
+        final IdentityHashMap<Write, Long> offsets = new IdentityHashMap<>();
         final Map<Byte, Long> dataset = new HashMap<>();
         /** Writes of frozen processes, and those whose outcome was unknown. They land at any later time. */
         final List<Sent> stragglers = new ArrayList<>();
@@ -222,7 +258,11 @@ class TopicFeedTest {
         void run() {
             while (true) {
                 try {
-                    TopicFeed feed = new TopicFeed(new Member(), "t", "feed", false, this);
+                    Member member = new Member();
+                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+                    // Each poll makes a batch.
+                    TopicFeed feed =
+                            new TopicFeed(member, group, new TopicFeed.Settings("t", "feed", false, false, 0), this);
                     do {
                         feed.step(ENDS, nowMs());
                     } while (!feed.hasSaved(ENDS));
@@ -259,13 +299,13 @@ class TopicFeedTest {
         @Override
         public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
             Change change = Change.put(message.key(), message.value());
-            offsets.put(change, message.offset());
+            offsets.put(change.write(), message.offset());
             return List.of(change);
         }
 
         @Override
         public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
-            throw new AssertionError("A lone put needs no id");
+            return change -> false;
         }
 
         @Override
@@ -301,7 +341,7 @@ class TopicFeedTest {
         }
 
         void apply(Change change) {
-            long value = offsets.get(change);
+            long value = offsets.get(change.write());
             Long before = dataset.put(change.key()[0], value);
             stepsBack += before != null && before > value ? 1 : 0;
         }
@@ -352,7 +392,8 @@ class TopicFeedTest {
                     }
                     positions.put(source, to);
                 }
-                return new ConsumerRecords<>(polled, Map.of());
+                return new ConsumerRecords<>(
+                        polled, Map.copyOf(Maps.transformValues(positions, OffsetAndMetadata::new)));
             }
 
             void rejoin() {
@@ -384,8 +425,19 @@ class TopicFeedTest {
             }
 
             @Override
-            public synchronized long position(TopicPartition source) {
-                return positions.get(source);
+            public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> sources) {
+                return Maps.toMap(sources, _ -> 0L);
+            }
+
+            @Override
+            public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> sources) {
+                return ENDS;
+            }
+
+            /** The first poll has begun there already. */
+            @Override
+            public synchronized void seek(TopicPartition source, long offset) {
+                assertThat(offset).isZero();
             }
 
             @Override

@@ -1,0 +1,90 @@
+package dev.tarn.push.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.records.Json;
+import dev.tarn.records.Row;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RowWritesTest {
+    private static final String FIELDS = """
+            {'name':'id','type':'string'}, {'name':'n','type':'long','default':0},
+            {'name':'seen','type':{'type':'array','items':'long'},'default':[]}""";
+    private static final WriteRules EVENTS =
+            WriteRules.of(false, false, false, List.of("n"), List.of("seen"), 9, "at", "event", "gone");
+
+    @Test
+    void noTwoWritesOfRowsWithDifferentIdsShareAnId() {
+        RowWrites writes = new RowWrites(dataset("", FIELDS), EVENTS);
+        assertThat(Stream.of("7", "7/1", "7\\u001f", "7\\u001fl", "7\\u001f\\u001fl")
+                        .flatMap(id -> writes.of(event(id)).stream())
+                        .map(Change::id))
+                .hasSize(10)
+                .doesNotHaveDuplicates()
+                .startsWith("7");
+    }
+
+    @Test
+    void aWriteKeepsItsIdWhenAColumnJoinsTheSchema() {
+        List<Change> before = new RowWrites(dataset("", FIELDS), EVENTS).of(event("7"));
+        List<Change> after = new RowWrites(dataset("", FIELDS + ",{'name':'at','type':'string','default':''}"), EVENTS)
+                .of(event("7"));
+        assertThat(after).hasSize(3);
+        assertThat(after.stream().skip(1).map(Change::id))
+                .containsExactlyElementsOf(before.stream().map(Change::id).toList());
+    }
+
+    @Test
+    void givesTheIdsOfEarlierReleasesForTheirUnfinishedBatches() {
+        List<Change> changes = new RowWrites(dataset("", FIELDS), EVENTS).of(event("a\\u001fl"));
+        assertThat(IntStream.range(0, 2).mapToObj(place -> WriteIds.byPlace("row", changes.get(place), place)))
+                .containsExactly("a\u001fl", "a\u001fl/1");
+        assertThat(WriteIds.byPlace("row", Change.delete(new byte[1]), 0)).isEqualTo("row-0");
+    }
+
+    @Test
+    void takesQuotedIntegersAsAmountsItemsAndADeletesOrder() {
+        RowWrites writes = new RowWrites(
+                dataset("v", FIELDS + ",{'name':'v','type':'long'}"),
+                WriteRules.of(false, false, false, List.of("n"), List.of("seen"), 9, null, null, "gone"));
+        for (String row : List.of("{'id':'a','v':'1','n':'3','seen':['4']}", "{'id':'a','v':'2','gone':true}")) {
+            assertThat(writes.of(row(row)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(writes.of(row(row.replaceAll("'([0-9])'", "$1"))));
+        }
+    }
+
+    @Test
+    void refusesARowWhoseOrderIsNotANumber() {
+        Dataset dataset = dataset("v", "{'name':'id','type':'string'},{'name':'v','type':'double'}");
+        for (boolean merge : List.of(false, true)) {
+            RowWrites writes = new RowWrites(
+                    dataset, WriteRules.of(merge, false, false, List.of(), List.of(), 0, null, null, null));
+            assertThatThrownBy(() -> writes.of(row("{'id':'a','v':'NaN'}"))).hasMessageContaining("orders the dataset");
+        }
+    }
+
+    private static Row event(String id) {
+        return row("{'id':'a','n':1,'seen':2,'at':'2030-01-01T00:00:00Z','event':'" + id + "'}");
+    }
+
+    private static Row row(String json) {
+        return new Row.Json(Json.parse(json.replace('\'', '"')));
+    }
+
+    private static Dataset dataset(String orderBy, String fields) {
+        return Dataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder()
+                        .setName("d")
+                        .addKeyColumns("id")
+                        .setOrderBy(orderBy))
+                .addSchemas(("{'type':'record','name':'R','fields':[" + fields + "]}").replace('\'', '"'))
+                .build();
+    }
+}

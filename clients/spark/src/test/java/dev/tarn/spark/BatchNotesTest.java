@@ -1,0 +1,79 @@
+package dev.tarn.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BatchNotesTest {
+    private static final Attempt EARLY = Attempt.startingAt(1_000_000);
+    private static final Attempt LATE = Attempt.startingAt(2_000_000);
+
+    @TempDir
+    Path checkpoint;
+
+    @Test
+    void aSavedBatchIsKnownOnlyForItsOwnQueryAndOffsets() throws IOException {
+        plan(0, "monday");
+        open("query", 0, false).markSaved();
+        assertThat(open("query", 0, false).saved()).isTrue();
+        assertThatThrownBy(() -> open("another", 0, false)).hasMessageContaining("would count twice");
+        plan(0, "tuesday");
+        assertThatThrownBy(() -> open("query", 0, false)).hasMessageContaining("would count twice");
+        assertThat(open("query", 0, true).saved()).isFalse();
+        assertThat(open("query", 0, false).add(EARLY)).isEmpty();
+    }
+
+    @Test
+    void aRepairMayTakeSeveralBatchesBack() throws IOException {
+        plan(5, "friday");
+        open("query", 5, false).markSaved();
+        Files.delete(checkpoint.resolve("offsets/5"));
+        plan(3, "wednesday");
+        assertThatThrownBy(() -> open("query", 3, false)).hasMessageContaining("would count twice");
+        assertThat(open("query", 3, true).add(EARLY)).isEmpty();
+    }
+
+    @Test
+    void aDriverThatWasReplacedMakesNoAttempt() throws IOException {
+        plan(0, "monday");
+        BatchNotes frozen = open("query", 0, true);
+        BatchNotes successor = open("query", 0, true);
+        successor.add(EARLY);
+        assertThat(frozen.add(LATE)).containsExactly(EARLY);
+        successor.markSaved();
+        assertThatThrownBy(() -> frozen.add(LATE)).hasMessageContaining("Another driver");
+
+        plan(1, "tuesday");
+        open("query", 1, true).markSaved();
+        assertThatThrownBy(() -> frozen.add(LATE)).hasMessageContaining("Another driver");
+        assertThatThrownBy(() -> open("query", 0, true)).hasMessageContaining("Another driver");
+        frozen.markSaved();
+        assertThat(open("query", 1, true).saved()).isTrue();
+    }
+
+    @Test
+    void takesTheNotesOfEarlierReleasesAsTheyAre() throws IOException {
+        plan(0, "monday");
+        Path folder = Files.createDirectory(checkpoint.resolve("tarn-1"));
+        Files.createFile(folder.resolve("0-" + EARLY.fromMs() + "-" + EARLY.untilMs()));
+        BatchNotes notes = open("query", 0, false);
+        assertThat(notes.plan()).isNull();
+        assertThat(notes.add(LATE)).containsExactly(EARLY);
+        notes.markSaved();
+        assertThat(open("query", 0, false).saved()).isTrue();
+    }
+
+    private void plan(long batch, String offsets) throws IOException {
+        Files.writeString(Files.createDirectories(checkpoint.resolve("offsets")).resolve("" + batch), offsets);
+    }
+
+    private BatchNotes open(String query, long batch, boolean mayRepeat) throws IOException {
+        return new BatchNotes(checkpoint.toString(), new Configuration(), query, batch, mayRepeat);
+    }
+}

@@ -1,0 +1,18 @@
+# S16: two datasets with one group.id each got half of a topic
+
+**Found by** a tester, a model: report more.md.
+
+**How it showed.** Two feeds with one `--consumer-config` had 93 and 107 of 200 keys, and logged nothing.
+
+**Cause.** The note in a committed offset named no dataset, so Kafka shared the partitions between the two.
+
+**Fix.** The note names the dataset, its id and the topic's id. A feed reads the notes of all partitions when it is given any, and
+again after its first commit, so of two that begin together the later sees the other. It stops at another dataset's note.
+
+**Options.** An assignor named after the dataset would have Kafka refuse the second feed as it joins. But one `group.id` for
+different topics works today, and that would break it. Of two feeds that begin in the same moment, the first with `--once` can
+still end well with only its own partitions, as any member of a group does; its next run stops.
+
+**Cost.** One more question to Kafka after each rebalance.
+
+**Test.** `IngestPositionIT.aGroupFeedsOnlyOneDataset`.

@@ -1,0 +1,157 @@
+package dev.tarn.input.kafka;
+
+import dev.tarn.input.kafka.Note.Ends;
+import dev.tarn.input.kafka.Note.Intent;
+import dev.tarn.input.kafka.Note.Origin;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.jspecify.annotations.Nullable;
+
+/** The consumer group's offsets and {@link Note}s. It throws where they don't prove where this feed stands. */
+final class Group {
+    /** Where a partition goes on. */
+    record Start(OffsetAndMetadata position, boolean committed, Note note) {}
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final String topic;
+    private final Ends ends;
+    private final Runnable checkTopic;
+    private final boolean confirmed;
+    private int partitionsAtFirst;
+    private boolean claimed;
+
+    /**
+     * @param checkTopic throws unless the topic still has its id
+     * @param confirmed whether to go on from the offsets of an earlier dataset of this name
+     */
+    Group(Consumer<byte[], byte[]> consumer, String topic, Ends ends, Runnable checkTopic, boolean confirmed) {
+        this.consumer = consumer;
+        this.topic = topic;
+        this.ends = ends;
+        this.checkTopic = checkTopic;
+        this.confirmed = confirmed;
+    }
+
+    /** Also takes the consumer to the beginning of the partitions that have no offset. */
+    Map<TopicPartition, Start> starts(Set<TopicPartition> assigned) {
+        checkTopic.run();
+        claimed = false;
+        Set<TopicPartition> all = partitions(assigned);
+        Map<TopicPartition, Start> starts = committed(all);
+        partitionsAtFirst = starts.isEmpty()
+                ? all.size()
+                : starts.values().stream()
+                        .map(start -> start.note.origin())
+                        .filter(Objects::nonNull)
+                        .mapToInt(Origin::partitions)
+                        .max()
+                        .orElse(0);
+        starts.keySet().retainAll(assigned);
+        List<TopicPartition> unread =
+                assigned.stream().filter(source -> !starts.containsKey(source)).toList();
+        consumer.beginningOffsets(unread).forEach((source, beginning) -> {
+            if (beginning > 0 && source.partition() >= partitionsAtFirst) {
+                throw expired(source, 0);
+            }
+            consumer.seek(source, beginning);
+            starts.put(source, new Start(new OffsetAndMetadata(beginning), false, Note.NONE));
+        });
+        starts.forEach(this::requireBatch);
+        return starts;
+    }
+
+    /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
+    OffsetAndMetadata offset(OffsetAndMetadata position, Progress progress, @Nullable Intent intent) {
+        Note note = new Note(new Origin(ends, partitionsAtFirst, progress.pass()), progress.caughtUpMs(), intent);
+        return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
+    }
+
+    /** False if the group has moved on. */
+    boolean commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        // The consumer reads on in a topic that was made again, as if it were the old one.
+        checkTopic.run();
+        try {
+            consumer.commitSync(offsets);
+        } catch (CommitFailedException | RebalanceInProgressException e) {
+            return false;
+        }
+        if (!claimed) {
+            // Of two datasets' feeds that begin together, the later to commit sees the other's notes.
+            var _ = committed(partitions(Set.of()));
+            claimed = true;
+        }
+        return true;
+    }
+
+    static TarnException expired(TopicPartition source, long offset) {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                "Messages of " + source + " from offset " + offset + " on have expired unread. Push a new batch, and"
+                        + " move the group's offsets on with Kafka's tools");
+    }
+
+    static TarnException truncated(TopicPartition source, long offset) {
+        return new TarnException(
+                ErrorCode.CONFLICT,
+                source + " has lost messages that were read already, and new ones take their offsets from " + offset
+                        + " on. To read those, set the group's offset there with Kafka's tools");
+    }
+
+    /** Or the feed would wait for ever to reach its end. */
+    private void requireBatch(TopicPartition source, Start start) {
+        Intent intent = start.note.intent();
+        if (intent != null) {
+            long end = consumer.endOffsets(List.of(source)).getOrDefault(source, 0L);
+            if (end < intent.end()) {
+                throw truncated(source, end);
+            }
+        }
+    }
+
+    private Set<TopicPartition> partitions(Set<TopicPartition> assigned) {
+        Set<TopicPartition> all = new HashSet<>(assigned);
+        consumer.partitionsFor(topic).forEach(info -> all.add(new TopicPartition(topic, info.partition())));
+        return all;
+    }
+
+    private Map<TopicPartition, Start> committed(Set<TopicPartition> partitions) {
+        Map<TopicPartition, Start> starts = new HashMap<>();
+        consumer.committed(partitions).forEach((source, commit) -> {
+            if (commit != null) {
+                starts.put(source, new Start(commit, true, own(source, Note.parse(source, commit.metadata()))));
+            }
+        });
+        return starts;
+    }
+
+    private Note own(TopicPartition source, Note note) {
+        Origin origin = note.origin();
+        if (origin == null || origin.ends().equals(ends)) {
+            return note;
+        }
+        String cause;
+        if (!origin.ends().dataset().equals(ends.dataset())) {
+            cause = "the feed of " + origin.ends().dataset() + ", and each would get only part of the topic. Give "
+                    + ends.dataset() + " a group.id of its own";
+        } else if (!origin.ends().topicId().equals(ends.topicId())) {
+            cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
+        } else if (!confirmed) {
+            cause = "an earlier dataset named " + ends.dataset() + ". If this one was restored with all that the"
+                    + " group has read, run once with --confirm. Otherwise set its offsets with Kafka's tools";
+        } else {
+            return new Note(null, note.caughtUpMs(), null);
+        }
+        throw new TarnException(ErrorCode.CONFLICT, "The group's offset of " + source + " belongs to " + cause);
+    }
+}
