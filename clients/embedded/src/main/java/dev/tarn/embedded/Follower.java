@@ -154,6 +154,7 @@ final class Follower {
         Freshness freshness = new Freshness();
         freshness.advanceTo(control.freshness().asOfMs());
         ClusterState whole = control.state();
+        resources.clockWitness().follow(whole.getMembers());
         Dataset dataset = whole.getDatasetsMap().get(name);
         ClusterState.Builder own = whole.toBuilder().clearDatasets();
         if (dataset != null) {

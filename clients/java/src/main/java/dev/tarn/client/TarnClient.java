@@ -65,6 +65,9 @@ public final class TarnClient implements AutoCloseable {
                 loop, log, control, commands, new Handover(loop, transport, log, router, lifetime), lifetime);
         admin = new Admin(loop, control, commands, transport, lifetime);
         control.follower.addListener(state -> router.update());
+        if (!NoLog.is(log)) {
+            control.follower.addListener(state -> log.useNodesOf(state.getMembers()));
+        }
         control.follower.start();
         loop.execute(this::tick);
     }

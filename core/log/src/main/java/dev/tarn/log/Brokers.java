@@ -12,10 +12,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
@@ -23,28 +26,107 @@ import org.jspecify.annotations.Nullable;
 /**
  * The brokers that may hold the log's copies, at one moment.
  *
+ * @param regions those of the members that have a broker which Kafka knows. It can place no copy on any other
  * @param idsByRegion in the order of {@code regions}; those that are down count, so that topics can be made without a
  *     region
+ * @param racks the region of each broker whose copies count, which a retired log node's do until they have moved
+ * @param fewestRegions in so many, each partition must have copies
  * @param controlCopies of the control log in each region. Where the quorum outlasts a region and one more node, it must too
  */
-record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Integer> up, int controlCopies) {
+record Brokers(
+        List<String> regions,
+        List<List<Integer>> idsByRegion,
+        Map<Integer, String> racks,
+        Set<Integer> up,
+        int fewestRegions,
+        int controlCopies) {
     /** With copies in so many regions, a majority is left when one is lost. */
     private static final int SAFE_REGIONS = 3;
 
     /** Log nodes come from the members, and an existing Kafka's brokers from their racks. */
     static Brokers of(Members members, @Nullable ExistingKafka existing, Collection<Node> registered) {
-        List<String> regions = members.getLogRegionsList();
+        Map<Integer, String> racks = new HashMap<>();
+        registered.stream()
+                .filter(broker -> existing == null && broker.hasRack())
+                .forEach(broker -> racks.put(broker.id(), broker.rack()));
+        Map<String, List<Integer>> byRegion = new LinkedHashMap<>();
+        for (String region : members.getLogRegionsList()) {
+            List<Integer> ids = existing == null
+                    ? logNodes(members, region).stream()
+                            .filter(racks::containsKey)
+                            .toList()
+                    : inRacks(existing, region, registered);
+            ids.forEach(id -> racks.put(id, region));
+            if (!ids.isEmpty()) {
+                byRegion.put(region, ids);
+            }
+        }
+        int regions = members.getLogRegionsCount();
         return new Brokers(
-                regions,
-                regions.stream()
-                        .map(region ->
-                                existing == null ? logNodes(members, region) : inRacks(existing, region, registered))
-                        .toList(),
+                List.copyOf(byRegion.keySet()),
+                List.copyOf(byRegion.values()),
+                racks,
                 registered.stream()
                         .filter(broker -> !broker.isFenced())
                         .map(Node::id)
                         .collect(Collectors.toSet()),
-                members.getLogNodesList().stream().filter(LogNode::getVoter).count() > regions.size() ? 2 : 1);
+                Math.min(SAFE_REGIONS, regions),
+                members.getLogNodesList().stream().filter(LogNode::getVoter).count() > regions ? 2 : 1);
+    }
+
+    /** Fails with CONFLICT if a change to those would leave the log less able to outlast a region than it is now. */
+    void checkChangeTo(Brokers next, List<String> nextRegions) {
+        for (String region : nextRegions) {
+            if (regions.contains(region) && !next.regions.contains(region)) {
+                throw unsafe("None of the log nodes that " + region + " would have has ever run");
+            }
+            if (runsIn(region) && !next.runsIn(region)) {
+                throw unsafe("None of the log nodes that " + region + " would have is up");
+            }
+        }
+        if (next.regions.size() < Math.min(regions.size(), next.fewestRegions)
+                || next.regionsUp().size() < Math.min(regionsUp().size(), next.fewestRegions)) {
+            throw unsafe("Of the regions that would be left, only " + next.regionsUp() + " have a log node that is up");
+        }
+    }
+
+    private static TarnException unsafe(String why) {
+        return new TarnException(
+                ErrorCode.CONFLICT, why + ". Add the successor and start it, and only then retire what it replaces");
+    }
+
+    private boolean runsIn(String region) {
+        return regionsUp().contains(region);
+    }
+
+    private List<String> regionsUp() {
+        return regions.stream()
+                .filter(region -> !Collections.disjoint(idsByRegion.get(regions.indexOf(region)), up))
+                .toList();
+    }
+
+    /**
+     * How many copies must be in sync for a topic to save. A new region, or a second copy, raises that only once every
+     * partition has it, since until then the loss of a region would leave too few.
+     *
+     * @param partitions the replicas of each, without those that are still being copied
+     */
+    int inSyncNeeded(Topic topic, List<List<Integer>> partitions) {
+        int held = regions.size();
+        int copies = copiesPerRegion(topic);
+        for (List<Integer> replicas : partitions) {
+            Multiset<String> byRegion = regionsOf(replicas);
+            held = Math.min(held, byRegion.elementSet().size());
+            copies = byRegion.stream().mapToInt(byRegion::count).reduce(copies, Math::min);
+        }
+        // So many copies can't all be in a minority of the regions.
+        return Math.max(held, fewestRegions) / 2 * copies + 1;
+    }
+
+    private Multiset<String> regionsOf(List<Integer> replicas) {
+        Multiset<String> found = HashMultiset.create();
+        replicas.stream().map(racks::get).filter(Objects::nonNull).forEach(found::add);
+        return found;
     }
 
     int copiesPerRegion(Topic topic) {
@@ -95,14 +177,13 @@ record Brokers(List<String> regions, List<List<Integer>> idsByRegion, Set<Intege
     }
 
     List<String> regionsWithout(List<Integer> replicas) {
-        return IntStream.range(0, regions.size())
-                .filter(region -> Collections.disjoint(idsByRegion.get(region), replicas))
-                .mapToObj(regions::get)
+        return regions.stream()
+                .filter(region -> !regionsOf(replicas).contains(region))
                 .toList();
     }
 
     boolean safe(List<Integer> replicas) {
-        return regions.size() - regionsWithout(replicas).size() >= Math.min(SAFE_REGIONS, regions.size());
+        return regionsOf(replicas).elementSet().size() >= fewestRegions;
     }
 
     /**

@@ -4,8 +4,8 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ExistingKafka;
+import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +29,16 @@ public final class KafkaClients {
     private static final int MIN_BUFFER_BYTES = KafkaLayout.MAX_BATCH_BYTES + (1 << 20);
 
     private final ClusterConfig cluster;
+    private final LogNodes logNodes;
 
     public KafkaClients(ClusterConfig cluster) {
         this.cluster = cluster;
+        logNodes = new LogNodes(cluster);
+    }
+
+    /** Those from which a new client starts. */
+    LogNodes logNodes() {
+        return logNodes;
     }
 
     public Admin admin() {
@@ -57,6 +64,8 @@ public final class KafkaClients {
         // The appender does the waiting, so that a topic that is missing holds up no other.
         settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 0);
         settings.put(ProducerConfig.LINGER_MS_CONFIG, 1);
+        // An idle producer must hear of new log nodes before all that it knows are retired.
+        settings.put(ProducerConfig.METADATA_MAX_AGE_CONFIG, 30_000);
         // A partition moves one batch per round trip, so batches must be able to grow large, while a heartbeat
         // for each of many partitions must not reserve a whole batch each.
         settings.put(ProducerConfig.BATCH_SIZE_CONFIG, lane.batchBytes);
@@ -146,8 +155,7 @@ public final class KafkaClients {
             settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, existing.bootstrap());
             return settings;
         }
-        List<String> brokers =
-                cluster.nodes(Role.LOG).stream().map(NodeConfig::address).toList();
+        List<String> brokers = logNodes.get().stream().map(NodeConfig::address).toList();
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, brokers);
         if (cluster.security() != null) {
             settings.putAll(KafkaTls.settings(cluster.security()));

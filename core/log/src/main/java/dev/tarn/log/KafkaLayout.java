@@ -39,6 +39,8 @@ public final class KafkaLayout {
             "retention.bytes", "-1",
             "max.message.bytes", String.valueOf(MAX_BATCH_BYTES));
 
+    private static final String UNKNOWN = "broker ";
+
     private final ClusterConfig cluster;
     private final int regionsWithCopies;
     private final String prefix;
@@ -63,7 +65,15 @@ public final class KafkaLayout {
         return brokerId(node.name());
     }
 
+    /** For a broker that no cluster file names. No node's name has a space. */
+    public static String nameOfUnknown(int brokerId) {
+        return UNKNOWN + brokerId;
+    }
+
     public static int brokerId(String node) {
+        if (node.startsWith(UNKNOWN)) {
+            return Integer.parseInt(node.substring(UNKNOWN.length()));
+        }
         return Hashing.murmur3_32_fixed()
                         .hashString(node, StandardCharsets.UTF_8)
                         .asInt()
@@ -78,23 +88,14 @@ public final class KafkaLayout {
         return cluster.nodes(Role.LOG);
     }
 
-    /** The members of Kafka's metadata quorum. */
+    /** Those that the cluster file gives a vote in Kafka's metadata quorum. */
     public List<NodeConfig> voters() {
         return cluster.voters();
     }
 
-    /** How many voters make a quorum. */
-    public int quorum() {
-        return majority(voters().size());
-    }
-
-    /** How many regions must have a record on disk before it is acknowledged. */
+    /** Of the cluster file's regions. A partition may need fewer or more while the members change. */
     public int majority() {
-        return majority(regionsWithCopies);
-    }
-
-    private static int majority(int regions) {
-        return regions / 2 + 1;
+        return regionsWithCopies / 2 + 1;
     }
 
     public String name(Topic topic) {
@@ -144,9 +145,7 @@ public final class KafkaLayout {
         return a * b / IntMath.gcd(a, b);
     }
 
-    static Map<String, String> topicSettings(Topic topic, int regions, int copiesPerRegion) {
-        // So many copies can't all be in a minority of the regions.
-        int inSync = (majority(regions) - 1) * copiesPerRegion + 1;
+    static Map<String, String> topicSettings(Topic topic, int inSync) {
         Map<String, String> settings = new HashMap<>(FIXED_SETTINGS);
         settings.put("min.insync.replicas", String.valueOf(inSync));
         // Space comes back a segment at a time, and a batch topic is only ever deleted whole.

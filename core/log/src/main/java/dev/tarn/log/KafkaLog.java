@@ -3,6 +3,7 @@ package dev.tarn.log;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -43,13 +44,13 @@ public final class KafkaLog implements Log {
     private record Producing(Lane lane, int number) {}
 
     public KafkaLog(ClusterConfig cluster, String region) {
-        this(cluster, region, false);
+        this(cluster, new KafkaClients(cluster), region, false);
     }
 
-    private KafkaLog(ClusterConfig cluster, String region, boolean halts) {
+    private KafkaLog(ClusterConfig cluster, KafkaClients clients, String region, boolean halts) {
         this.cluster = cluster;
         this.halts = halts;
-        this.clients = new KafkaClients(cluster);
+        this.clients = clients;
         this.region = region;
         int brokers = cluster.nodes(Role.LOG, region).size();
         int wanted = Math.min(FEWEST_BULK_CONNECTIONS, Runtime.getRuntime().availableProcessors());
@@ -70,7 +71,12 @@ public final class KafkaLog implements Log {
 
     @Override
     public Log haltingOnFailure() {
-        return new KafkaLog(cluster, region, true);
+        return new KafkaLog(cluster, clients, region, true);
+    }
+
+    @Override
+    public void useNodesOf(Members recorded) {
+        clients.logNodes().follow(recorded);
     }
 
     private <T> CompletableFuture<T> append(

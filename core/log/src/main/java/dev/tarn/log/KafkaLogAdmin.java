@@ -8,6 +8,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
+import dev.tarn.protocol.config.NodeConfig;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,12 @@ public final class KafkaLogAdmin implements LogAdmin {
     @Override
     public void follow(Members recorded) {
         members = recorded;
+        clients.logNodes().follow(recorded);
+    }
+
+    /** As the members that it follows have them. */
+    public List<NodeConfig> logNodes() {
+        return clients.logNodes().get();
     }
 
     @Override
@@ -94,10 +101,18 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> removeStrayVoters() {
+    public CompletableFuture<Void> checkChange(Members next) {
+        return run(kafka -> new KafkaSurvey(kafka, cluster.kafka(), members).checkChange(next));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isChanging() {
         return cluster.kafka() != null
-                ? CompletableFuture.completedFuture(null)
-                : run(kafka -> new KafkaSurvey(kafka, null, members).removeStrayVoter());
+                ? CompletableFuture.completedFuture(false)
+                : withTopics(topics -> topics.running()
+                        .thenCombine(
+                                new KafkaSurvey(topics.admin(), null, members).hasAllMembers(),
+                                (moves, complete) -> !moves.isEmpty() || !complete));
     }
 
     @Override

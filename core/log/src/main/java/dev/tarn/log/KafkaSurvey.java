@@ -22,12 +22,9 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Asks Kafka where its brokers are, and whether they fit the cluster. */
 record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members members) {
-    private static final Logger LOG = LoggerFactory.getLogger(KafkaSurvey.class);
     private static final int DISKS_TIMEOUT_MS = 1_000;
 
     CompletableFuture<Brokers> brokers() {
@@ -50,7 +47,9 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
     /** Fails with CONFLICT if the members leave out a log node that runs, or most of those that vote. */
     CompletableFuture<Void> checkComplete() {
         return registered().thenAcceptBoth(future(admin.describeMetadataQuorum().quorumInfo()), (nodes, quorum) -> {
-            Brokers listed = Brokers.of(members, null, nodes);
+            Set<Integer> listed = members.getLogNodesList().stream()
+                    .map(node -> KafkaLayout.brokerId(node.getName()))
+                    .collect(Collectors.toSet());
             List<String> running = nodes.stream()
                     .filter(node -> !node.isFenced() && !listed.contains(node.id()))
                     .map(node -> node.host() + ":" + node.port() + " in " + node.rack())
@@ -68,24 +67,27 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
         });
     }
 
-    /** Kafka changes one voter at a time. */
-    CompletableFuture<Void> removeStrayVoter() {
-        Set<Integer> wanted = members.getLogNodesList().stream()
+    /** Fails with CONFLICT if the change from these members to those isn't safe. */
+    CompletableFuture<Void> checkChange(Members next) {
+        return registered()
+                .thenAccept(nodes -> Brokers.of(members, existing, nodes)
+                        .checkChangeTo(Brokers.of(next, existing, nodes), next.getLogRegionsList()));
+    }
+
+    /** Whether every log node of the members has joined, and just those vote that should. */
+    CompletableFuture<Boolean> hasAllMembers() {
+        Set<Integer> voters = members.getLogNodesList().stream()
                 .filter(LogNode::getVoter)
                 .map(node -> KafkaLayout.brokerId(node.getName()))
                 .collect(Collectors.toSet());
-        return future(admin.describeMetadataQuorum().quorumInfo()).thenCompose(quorum -> {
-            List<QuorumInfo.ReplicaState> strays = quorum.voters().stream()
-                    .filter(voter -> !wanted.contains(voter.replicaId()))
-                    .toList();
-            if (strays.isEmpty() || quorum.voters().size() - strays.size() < wanted.size()) {
-                return CompletableFuture.completedFuture(null);
-            }
-            QuorumInfo.ReplicaState stray = strays.get(0);
-            LOG.warn("Taking the vote from broker {}, which the cluster's members don't give one", stray.replicaId());
-            return future(admin.removeRaftVoter(stray.replicaId(), stray.replicaDirectoryId())
-                    .all());
-        });
+        return brokers()
+                .thenCombine(
+                        future(admin.describeMetadataQuorum().quorumInfo()),
+                        (brokers, quorum) -> members.getLogNodesList().stream()
+                                        .allMatch(node -> brokers.contains(KafkaLayout.brokerId(node.getName())))
+                                && voters.equals(quorum.voters().stream()
+                                        .map(QuorumInfo.ReplicaState::replicaId)
+                                        .collect(Collectors.toSet())));
     }
 
     CompletableFuture<List<BrokerDisk>> disks() {
@@ -111,7 +113,7 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
                 .map(LogNode::getName)
                 .filter(node -> KafkaLayout.brokerId(node) == id)
                 .findAny()
-                .orElse("broker " + id);
+                .orElse(KafkaLayout.nameOfUnknown(id));
         long free = dirs.stream().mapToLong(dir -> dir.usableBytes().orElse(0)).sum();
         long total = dirs.stream().mapToLong(dir -> dir.totalBytes().orElse(0)).sum();
         return total == 0 ? Stream.empty() : Stream.of(new BrokerDisk(name, brokers.regionOf(id), free, total));

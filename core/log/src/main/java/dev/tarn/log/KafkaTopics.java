@@ -2,6 +2,8 @@ package dev.tarn.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.HashMap;
@@ -20,12 +22,14 @@ import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -39,6 +43,9 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     private static final int MOVES_AT_ONCE = 4;
 
     CompletableFuture<Long> create(Topic topic, int partitions, String leadingRegion) {
+        if (brokers.regions().size() < brokers.fewestRegions()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "Log nodes have started only in " + brokers.regions());
+        }
         List<List<Integer>> placed = IntStream.range(0, partitions)
                 .mapToObj(partition -> brokers.repair(topic, partition, brokers.place(topic, partition, leadingRegion)))
                 .toList();
@@ -50,7 +57,8 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         CompletableFuture<Long> identity = unless(
                         TopicExistsException.class,
                         admin.createTopics(List.of(new NewTopic(name, first)
-                                        .configs(settings(topic, brokers.copiesPerRegion(topic)))))
+                                        .configs(
+                                                KafkaLayout.topicSettings(topic, brokers.inSyncNeeded(topic, copies)))))
                                 .topicId(name))
                 .thenCompose(made -> made.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> description(topic).thenApply(TopicDescription::topicId)))
@@ -102,12 +110,14 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
     }
 
     private TopicStatus status(Topic topic, TopicDescription found, Config config) {
+        List<ConfigEntry> wrong = wrongSettings(topic, found, Map.of(), config);
         Optional<String> danger = found.partitions().stream()
                 .filter(partition -> !brokers.safe(replicas(partition)))
                 .findFirst()
                 .map(partition -> "Partition " + partition.partition() + " of Kafka's topic " + found.name()
                         + " has no copy in " + String.join(" or ", brokers.regionsWithout(replicas(partition))))
-                .or(() -> wrongSettings(topic, found, config).stream()
+                .or(() -> wrong.stream()
+                        .filter(wanted -> !followsTheCopies(wanted, config))
                         .findFirst()
                         .map(wanted -> "Kafka's topic " + found.name() + " has " + wanted.name() + "="
                                 + KafkaRequirements.value(config, wanted.name()) + " in place of " + wanted.value()));
@@ -115,7 +125,16 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
                 danger,
-                !moves(topic, found).isEmpty() || moving(topic, found));
+                !wanted(topic, found).equals(replicas(found))
+                        || moving(topic, found)
+                        || wrong.stream().anyMatch(wanted -> followsTheCopies(wanted, config)));
+    }
+
+    /** The minimum changes as regions come and go, and is no danger while it outlasts the loss of one. */
+    private boolean followsTheCopies(ConfigEntry wanted, Config actual) {
+        return wanted.name().equals(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
+                && Objects.requireNonNullElse(Ints.tryParse(KafkaRequirements.value(actual, wanted.name())), 0)
+                        > brokers.fewestRegions() / 2;
     }
 
     /** A partition that moves has its old and its new copy for the while. */
@@ -126,15 +145,25 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                                 > brokers.regions().size() * brokers.copiesPerRegion(topic));
     }
 
-    /** Settings first: a region's second copy must not make a save by itself. */
+    /** Settings first: the minimum must fall before copies are dropped. */
     CompletableFuture<Void> repair(Topic topic) {
         return description(topic)
-                .thenCompose(found -> repairSettings(topic, found).thenCompose(set -> repairCopies(topic, found)));
+                .thenCompose(found -> running()
+                        .thenCompose(running -> repairSettings(topic, found, running)
+                                .thenCompose(set -> repairCopies(topic, found, running))));
     }
 
-    private CompletableFuture<Void> repairSettings(Topic topic, TopicDescription found) {
+    /** The moves of this cluster's partitions. */
+    CompletableFuture<Map<TopicPartition, PartitionReassignment>> running() {
+        return future(admin.listPartitionReassignments().reassignments())
+                .thenApply(all -> Maps.filterKeys(
+                        all, partition -> layout.parse(partition.topic()).isPresent()));
+    }
+
+    private CompletableFuture<Void> repairSettings(
+            Topic topic, TopicDescription found, Map<TopicPartition, PartitionReassignment> running) {
         return config(topic).thenCompose(config -> {
-            List<AlterConfigOp> changes = wrongSettings(topic, found, config).stream()
+            List<AlterConfigOp> changes = wrongSettings(topic, found, running, config).stream()
                     .map(wanted -> new AlterConfigOp(wanted, AlterConfigOp.OpType.SET))
                     .toList();
             return changes.isEmpty()
@@ -144,24 +173,31 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
         });
     }
 
-    private CompletableFuture<Void> repairCopies(Topic topic, TopicDescription found) {
-        return future(admin.listPartitionReassignments().reassignments()).thenCompose(running -> {
-            long ours = running.keySet().stream()
-                    .filter(partition -> layout.parse(partition.topic()).isPresent())
-                    .count();
-            Map<TopicPartition, Optional<NewPartitionReassignment>> next = new HashMap<>();
-            moves(topic, found).forEach((partition, replicas) -> {
-                if (ours + next.size() < MOVES_AT_ONCE && !running.containsKey(partition)) {
-                    next.put(partition, Optional.of(new NewPartitionReassignment(replicas)));
+    private CompletableFuture<Void> repairCopies(
+            Topic topic, TopicDescription found, Map<TopicPartition, PartitionReassignment> running) {
+        Moves moves = new Moves(brokers);
+        long free = MOVES_AT_ONCE
+                - running.values().stream().filter(moves::isCopying).count();
+        List<List<Integer>> wanted = wanted(topic, found);
+        Map<TopicPartition, Optional<NewPartitionReassignment>> changes = new HashMap<>();
+        for (TopicPartitionInfo now : found.partitions()) {
+            TopicPartition partition = new TopicPartition(found.name(), now.partition());
+            PartitionReassignment move = running.get(partition);
+            if (move != null) {
+                if (layout.ownsBrokers() && moves.isAbandoned(move)) {
+                    changes.put(partition, Optional.empty());
                 }
-            });
-            return future(admin.alterPartitionReassignments(next).all());
-        });
+            } else if (changes.size() < free && !wanted.get(now.partition()).equals(replicas(now))) {
+                moves.next(replicas(now), ids(now.isr()), wanted.get(now.partition()))
+                        .ifPresent(next -> changes.put(partition, Optional.of(new NewPartitionReassignment(next))));
+            }
+        }
+        return future(admin.alterPartitionReassignments(changes).all());
     }
 
-    private Map<TopicPartition, List<Integer>> moves(Topic topic, TopicDescription found) {
-        List<List<Integer>> now =
-                found.partitions().stream().map(KafkaTopics::replicas).toList();
+    /** Where each partition's copies belong. */
+    private List<List<Integer>> wanted(Topic topic, TopicDescription found) {
+        List<List<Integer>> now = replicas(found);
         List<List<Integer>> wanted = IntStream.range(0, now.size())
                 .mapToObj(partition -> brokers.repair(topic, partition, now.get(partition)))
                 .toList();
@@ -169,33 +205,31 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 && now.stream()
                         .allMatch(
                                 replicas -> replicas.size() == brokers.regions().size());
-        if (settled && isKeptEven(topic)) {
-            wanted = brokers.balance(now);
-        }
-        Map<TopicPartition, List<Integer>> moves = new HashMap<>();
-        for (int partition = 0; partition < now.size(); partition++) {
-            if (!wanted.get(partition).equals(now.get(partition))) {
-                moves.put(new TopicPartition(found.name(), partition), wanted.get(partition));
-            }
-        }
-        return moves;
+        return settled && isKeptEven(topic) ? brokers.balance(now) : wanted;
+    }
+
+    private static List<List<Integer>> replicas(TopicDescription found) {
+        return found.partitions().stream().map(KafkaTopics::replicas).toList();
     }
 
     private static List<Integer> replicas(TopicPartitionInfo partition) {
-        return partition.replicas().stream().map(Node::id).toList();
+        return ids(partition.replicas());
     }
 
-    private Map<String, String> settings(Topic topic, int copiesPerRegion) {
-        return KafkaLayout.topicSettings(topic, brokers.regions().size(), copiesPerRegion);
+    private static List<Integer> ids(List<Node> nodes) {
+        return nodes.stream().map(Node::id).toList();
     }
 
     /** With the values that they should have. */
-    private List<ConfigEntry> wrongSettings(Topic topic, TopicDescription found, Config actual) {
-        // The control log's second copies count until they are gone.
-        int held =
-                found.partitions().get(0).replicas().size() / brokers.regions().size();
-        int copiesPerRegion = topic.kind() == Topic.Kind.CONTROL ? Math.max(held, brokers.controlCopies()) : 1;
-        return settings(topic, copiesPerRegion).entrySet().stream()
+    private List<ConfigEntry> wrongSettings(
+            Topic topic, TopicDescription found, Map<TopicPartition, PartitionReassignment> running, Config actual) {
+        List<List<Integer>> complete = found.partitions().stream()
+                .map(partition -> Optional.ofNullable(
+                                running.get(new TopicPartition(found.name(), partition.partition())))
+                        .map(move -> Moves.without(move.replicas(), move.addingReplicas()))
+                        .orElse(replicas(partition)))
+                .toList();
+        return KafkaLayout.topicSettings(topic, brokers.inSyncNeeded(topic, complete)).entrySet().stream()
                 .filter(wanted -> !wanted.getKey().equals("segment.bytes"))
                 .filter(wanted -> !wanted.getValue().equals(KafkaRequirements.value(actual, wanted.getKey())))
                 .sorted(Map.Entry.comparingByKey())

@@ -1,5 +1,6 @@
 package dev.tarn.log;
 
+import dev.tarn.proto.Members;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +33,9 @@ public interface Log extends AutoCloseable {
     default Log haltingOnFailure() {
         throw new UnsupportedOperationException("This log can't call appends back");
     }
+
+    /** Reaches the log through these members' log nodes from now on, since those of the cluster file may be retired. */
+    default void useNodesOf(Members recorded) {}
 
     record Saved(long offset, long appendTimeMs) {}
 

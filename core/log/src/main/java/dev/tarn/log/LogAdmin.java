@@ -32,9 +32,14 @@ public interface LogAdmin extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Takes away the vote of a node that the members don't give one, once all that they do give one have theirs. */
-    default CompletableFuture<Void> removeStrayVoters() {
+    /** Fails with CONFLICT if, after a change to these members, the log might not outlast the loss of a region. */
+    default CompletableFuture<Void> checkChange(Members next) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Whether a log node has yet to join, a vote to be given or taken, or a copy to arrive. */
+    default CompletableFuture<Boolean> isChanging() {
+        return CompletableFuture.completedFuture(false);
     }
 
     /** Of the brokers that answer soon. It never fails. */

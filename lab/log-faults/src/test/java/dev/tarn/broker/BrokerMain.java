@@ -31,7 +31,8 @@ final class BrokerMain {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         Path root = Path.of(args[0]);
-        ClusterConfig cluster = LogCluster.config(root, Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+        ClusterConfig cluster = LogCluster.config(root, Integer.parseInt(args[1]), Integer.parseInt(args[2]))
+                .withVotersPerRegion(Integer.getInteger("voters"));
         ProcessHandle.current()
                 .parent()
                 .orElseThrow()
@@ -40,7 +41,10 @@ final class BrokerMain {
         NodeConfig self = cluster.node(args[3]);
         if (Boolean.getBoolean("unguarded")) {
             Path dir = new KafkaFiles(cluster, self).dir();
-            new KafkaRaftServer(BrokerSettings.of(new KafkaLayout(cluster), self, dir, null), Time.SYSTEM).startup();
+            new KafkaRaftServer(
+                            BrokerSettings.of(new KafkaLayout(cluster), self, dir, null, cluster.voters(), false),
+                            Time.SYSTEM)
+                    .startup();
         } else {
             BrokerNode node = BrokerNode.start(
                     cluster, self, new SimpleMeterRegistry(), stalledBy(root.resolve(args[3] + ".stalled")));

@@ -56,6 +56,7 @@ final class LogCluster implements AutoCloseable {
     private final Path root;
     private final int port;
     private final Map<Integer, Process> processes = new HashMap<>();
+    private int voters = 1;
 
     LogCluster(Path root, int nodes) throws IOException {
         this.root = root;
@@ -99,6 +100,13 @@ final class LogCluster implements AutoCloseable {
         start(true, nodes);
     }
 
+    /** With a cluster file that gives so many of each region's nodes a vote. */
+    void startWithVoters(int votersPerRegion, int... nodes) throws IOException {
+        voters = votersPerRegion;
+        start(nodes);
+        voters = 1;
+    }
+
     /** Without the guard it is stock Kafka, with the same settings, on directories that are already formatted. */
     void start(boolean guarded, int... nodes) throws IOException {
         for (int node : nodes) {
@@ -115,6 +123,7 @@ final class LogCluster implements AutoCloseable {
                     "--sun-misc-unsafe-memory-access=allow",
                     "-Dkafka.log.level=" + System.getProperty("broker.log.level", "WARN"),
                     "-Dunguarded=" + !guarded,
+                    "-Dvoters=" + voters,
                     BrokerMain.class.getName(),
                     root.toString(),
                     String.valueOf(port),

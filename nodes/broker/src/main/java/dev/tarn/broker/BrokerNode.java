@@ -13,11 +13,13 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
+import dev.tarn.proto.KnownBroker;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ProveEnds;
 import dev.tarn.proto.ProvenEnds;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -43,6 +45,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,10 @@ public final class BrokerNode implements RunningNode {
     private final Disk disk;
     private final RpcServer server;
     private final NettyTransport transport;
+    private final Roster roster;
     private final Peers peers;
+    private final Votes votes;
+    private final StandIn standIn;
     private final Ticker ticker;
     private final Timekeeper timekeeper;
     private final Supervisor supervisor;
@@ -86,15 +92,21 @@ public final class BrokerNode implements RunningNode {
         files = new KafkaFiles(cluster, node);
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
-        timekeeper = new Timekeeper(layout, node);
+        roster = new Roster(cluster, this::kafka);
+        timekeeper = new Timekeeper(roster, node);
+        standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
         Supplier<ClusterState> state = followState();
         if (cluster.security() != null) {
             LogAuthorizer.install(new LogRights(Keyring.of(cluster.security()), layout, state));
         }
-        peers = new Peers(layout, node, transport);
+        peers = new Peers(roster, node, transport);
+        votes = new Votes(
+                peers,
+                () -> kafka().filter(running -> running.leadsEpoch().isPresent())
+                        .flatMap(EmbeddedKafka::quorum));
         proofs = new EndProofs(layout);
-        supervisor = new Supervisor(layout, node, transport, this::kafka);
+        supervisor = new Supervisor(roster::lineup, node, transport, this::kafka);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         parts = new NodeParts(
@@ -128,7 +140,21 @@ public final class BrokerNode implements RunningNode {
                 .map(NodeConfig::address)
                 .distinct()
                 .toList();
-        StateFollower follower = new StateFollower(transport.loop(), transport, () -> sources, ControlFold.EMPTY);
+        // Those of the cluster file may all be retired in time.
+        AtomicReference<List<String>> recorded = new AtomicReference<>(List.of());
+        StateFollower follower = new StateFollower(
+                transport.loop(),
+                transport,
+                () -> Stream.concat(sources.stream(), recorded.get().stream())
+                        .distinct()
+                        .toList(),
+                ControlFold.EMPTY);
+        follower.addListener(state -> {
+            roster.follow(state.getMembers());
+            recorded.set(state.getServersMap().values().stream()
+                    .map(Server::getAddress)
+                    .toList());
+        });
         follower.start();
         return follower::state;
     }
@@ -164,6 +190,7 @@ public final class BrokerNode implements RunningNode {
                 .register(metrics);
         broker.timekeeper.start(broker.transport, metrics);
         broker.supervisor.start(metrics);
+        broker.votes.start();
         broker.starter.start();
         return broker;
     }
@@ -191,19 +218,33 @@ public final class BrokerNode implements RunningNode {
         disk.update(stamp -> stamp);
         ticker.start();
         while (true) {
-            Guard.Trust trust = new Guard(parts).admit();
+            Guard.Trust trust = new Guard(parts, standIn).admit();
+            boolean rejoins = rejoins();
             disk.setRunning(true);
             EmbeddedKafka kafka = new EmbeddedKafka(
-                    BrokerSettings.of(layout, node, files.dir(), cluster.security()), timekeeper.awaitTime());
-            KafkaRunner started = new KafkaRunner(cluster, parts, trims, kafka);
+                    BrokerSettings.of(layout, node, files.dir(), cluster.security(), roster.voters(), rejoins),
+                    timekeeper.awaitTime());
+            KafkaRunner started = new KafkaRunner(parts, trims, kafka);
             runner = started;
-            if (started.run(trust)) {
+            if (started.run(trust, rejoins)) {
                 return;
             }
             disk.setRunning(false);
             runner = null;
             started.close();
         }
+    }
+
+    /** Whether the vote that this node should have is still that of a disk which it has lost. */
+    private boolean rejoins() throws IOException {
+        List<KnownBroker> voters = roster.voterList().getVotersList();
+        String directoryId = files.directoryId();
+        return roster.wanted().contains(node)
+                && (voters.isEmpty()
+                        ? disk.stamp().getPhase() == DiskPhase.DISK_REPLACED
+                        : voters.stream()
+                                .anyMatch(voter -> voter.getId() == KafkaLayout.brokerId(node)
+                                        && !voter.getDirectoryId().equals(directoryId)));
     }
 
     private CompletableFuture<Reply> answer(Call call) {
@@ -238,7 +279,13 @@ public final class BrokerNode implements RunningNode {
         DiskReport.Builder report = disk.report(request.getNode(), request.getTick());
         kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
         metadataLogEnd().ifPresent(report::setMetadataLogEnd);
+        kafka().flatMap(EmbeddedKafka::quorum).ifPresent(quorum -> quorum.overtake(request.getQuorumEpoch()));
+        report.setWantsVote(disk.stamp().getVotes() && roster.wanted().contains(node));
         if (request.getStarting()) {
+            report.setStandsIn(standIn.isRunning());
+            Optional.of(roster.ownVoters())
+                    .filter(own -> own.getVotersCount() > 0)
+                    .ifPresent(report::setVoters);
             report.putAllAllWitnessed(disk.allWitnessed());
             kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
                     .ifPresent(report::setMetadata);
@@ -256,7 +303,7 @@ public final class BrokerNode implements RunningNode {
         long arrivedMs = transport.loop().nowMs();
         return serving()
                 .flatMap(kafka -> kafka.placement()
-                        .map(known -> proofs.prove(request, arrivedMs, known, kafka.voters(known), kafka::end)))
+                        .map(known -> proofs.prove(request, arrivedMs, known, kafka.voters(), kafka::end)))
                 .orElse(ProvenEnds.getDefaultInstance());
     }
 
@@ -281,7 +328,9 @@ public final class BrokerNode implements RunningNode {
         metadataLogEnd()
                 .filter(_ -> registered)
                 .ifPresent(end -> proofs.heard(KafkaLayout.brokerId(node), askedMs, end));
-        peers.tell(tick, (voter, report) -> {
+        int epoch =
+                kafka().flatMap(EmbeddedKafka::quorum).map(KafkaQuorum::epoch).orElse(0);
+        peers.tell(tick, epoch, (voter, report) -> {
             heardFrom(voter, report);
             if (registered && report.hasMetadataLogEnd()) {
                 proofs.heard(KafkaLayout.brokerId(voter), askedMs, report.getMetadataLogEnd());
@@ -293,7 +342,9 @@ public final class BrokerNode implements RunningNode {
     private void heardFrom(NodeConfig voter, DiskReport report) {
         disk.witness(voter.name(), report.getTick());
         if (report.hasLeadsEpoch()) {
-            serving().ifPresent(running -> running.followLeader(KafkaLayout.brokerId(voter), report.getLeadsEpoch()));
+            serving()
+                    .flatMap(EmbeddedKafka::quorum)
+                    .ifPresent(quorum -> quorum.followLeader(voter, report.getLeadsEpoch()));
         }
     }
 
@@ -325,6 +376,7 @@ public final class BrokerNode implements RunningNode {
     public void close() {
         closed = true;
         supervisor.close();
+        votes.close();
         starter.interrupt();
         Uninterruptibles.joinUninterruptibly(starter, STOP_TIMEOUT);
         runner().ifPresent(KafkaRunner::close);

@@ -8,55 +8,75 @@ import dev.tarn.log.KafkaTls;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.SecurityConfig;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 import kafka.server.KafkaConfig;
 import org.jspecify.annotations.Nullable;
 
 /** Kafka's configuration for one log node. */
 final class BrokerSettings {
     static final String QUORUM_LISTENER = "QUORUM";
+    static final String BROKER_LISTENER = "BROKER";
     /** Kafka fails to open an index that was left at a larger size. */
     static final int INDEX_BYTES = 1 << 20;
-
-    private static final String BROKER_LISTENER = "BROKER";
 
     private final Properties settings = new Properties();
 
     private BrokerSettings() {}
 
-    static KafkaConfig of(KafkaLayout layout, NodeConfig node, Path dataDir, @Nullable SecurityConfig security) {
+    /**
+     * @param voters where to look for the quorum, beside the cluster file's
+     * @param rejoins whether the node has been rebuilt, and its former self still has a vote
+     */
+    static KafkaConfig of(
+            KafkaLayout layout,
+            NodeConfig node,
+            Path dataDir,
+            @Nullable SecurityConfig security,
+            List<NodeConfig> voters,
+            boolean rejoins) {
         BrokerSettings builder = new BrokerSettings();
-        builder.identity(layout, node, dataDir);
+        builder.identity(node, dataDir);
+        builder.quorum(Stream.concat(voters.stream(), layout.voters().stream()), rejoins);
         builder.durability(layout);
+        // Those that have no vote yet get places between the voters'.
         builder.failover(
-                Math.max(0, layout.voters().indexOf(node)), layout.voters().size());
+                layout.voters().contains(node)
+                        ? layout.voters().indexOf(node)
+                                / Math.max(1.0, layout.voters().size() - 1)
+                        : (layout.brokers().indexOf(node) + 0.5)
+                                / layout.brokers().size());
         builder.throughput();
         builder.security(security);
         return KafkaConfig.fromProps(builder.settings, false);
     }
 
-    private void identity(KafkaLayout layout, NodeConfig node, Path dataDir) {
-        boolean voter = layout.voters().contains(node);
+    private void identity(NodeConfig node, Path dataDir) {
         set("node.id", KafkaLayout.brokerId(node));
-        set("process.roles", voter ? "broker,controller" : "broker");
+        // Also without a vote, so that it can be given one while it runs.
+        set("process.roles", "broker,controller");
         set("broker.rack", node.region());
         set("log.dirs", dataDir);
-        set("listeners", listeners(node.listen(), node, voter));
-        set("advertised.listeners", listeners(node.host(), node, voter));
-        // A rebuilt voter takes the place of its former self once it has caught up.
-        set("controller.quorum.auto.join.enable", voter);
+        set("listeners", listeners(node.listen(), node));
+        set("advertised.listeners", listeners(node.host(), node));
         set("inter.broker.listener.name", BROKER_LISTENER);
         set("controller.listener.names", QUORUM_LISTENER);
+    }
+
+    private void quorum(Stream<NodeConfig> voters, boolean rejoins) {
+        // A rebuilt voter takes the place of its former self once it has caught up.
+        set("controller.quorum.auto.join.enable", rejoins);
         set(
                 "controller.quorum.bootstrap.servers",
-                layout.voters().stream()
-                        .map(peer -> address(peer.host(), peer.quorumPort()))
+                voters.map(peer -> address(peer.host(), peer.quorumPort()))
+                        .distinct()
                         .collect(joining(",")));
     }
 
-    private static String listeners(String host, NodeConfig node, boolean voter) {
-        String broker = BROKER_LISTENER + "://" + address(host, node.port());
-        return voter ? broker + "," + QUORUM_LISTENER + "://" + address(host, node.quorumPort()) : broker;
+    private static String listeners(String host, NodeConfig node) {
+        return BROKER_LISTENER + "://" + address(host, node.port()) + "," + QUORUM_LISTENER + "://"
+                + address(host, node.quorumPort());
     }
 
     static String address(String host, int port) {
@@ -73,7 +93,8 @@ final class BrokerSettings {
         set("max.decompressed.message.bytes", KafkaLayout.MAX_BATCH_BYTES);
     }
 
-    private void failover(int rank, int voters) {
+    /** @param rank from 0 to 1 */
+    private void failover(double rank) {
         set("broker.session.timeout.ms", 3000);
         set("broker.heartbeat.interval.ms", 500);
         // Matters only when a link fails between two live brokers. Any less, and busy followers drop out of sync.
@@ -84,7 +105,7 @@ final class BrokerSettings {
         set("replica.fetch.backoff.ms", 100);
         // Voters hear from the leader at the same moments. With one timeout they would stand together, and split the
         // vote.
-        set("controller.quorum.fetch.timeout.ms", 1500 + 400 * rank / Math.max(1, voters - 1));
+        set("controller.quorum.fetch.timeout.ms", 1500 + (int) (400 * rank));
         set("controller.quorum.election.timeout.ms", 750);
         set("controller.quorum.election.backoff.max.ms", 500);
         set("controller.quorum.request.timeout.ms", 1000);

@@ -61,7 +61,7 @@ final class CatchUp implements AutoCloseable {
         try {
             Set<TopicPartition> before = limited;
             limited = kafka.placement().stream()
-                    .flatMap(known -> known.copies().filter(copy -> !known.isInSync(copy) && canWait(copy)))
+                    .flatMap(known -> known.copies().filter(copy -> !known.isInSync(copy) && canWait(known, copy)))
                     .map(Copy::partition)
                     .collect(Collectors.toSet());
             if (++periods % PERIODS_PER_REVIEW == 0) {
@@ -89,9 +89,8 @@ final class CatchUp implements AutoCloseable {
         bytesPerSecond = review(bytesPerSecond, floor, fetched, written);
     }
 
-    private boolean canWait(Copy copy) {
-        return copy.state().isr.length >= layout.majority()
-                && !layout.parse(copy.partition().topic()).equals(Optional.of(Topic.CONTROL));
+    private boolean canWait(Placement known, Copy copy) {
+        return known.canSave(copy) && !layout.parse(copy.partition().topic()).equals(Optional.of(Topic.CONTROL));
     }
 
     @Override

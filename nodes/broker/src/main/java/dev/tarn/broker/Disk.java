@@ -76,7 +76,7 @@ final class Disk {
                 || (stamp.hasIdentityChecksum() && stamp.getIdentityChecksum() != kafka.identityChecksum())) {
             return lost(stamp, "its meta.properties is missing or damaged");
         }
-        if (kafka.votes() && !kafka.metadata().holds(stamp.getMetadataEnd())) {
+        if (kafka.votes(stamp) && !kafka.metadata().holds(stamp.getMetadataEnd())) {
             return lost(stamp, "part of its metadata log is missing or damaged");
         }
         if (isCopy && phase == DiskPhase.DISK_REPLACED) {

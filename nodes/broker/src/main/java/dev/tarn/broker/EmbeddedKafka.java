@@ -4,7 +4,7 @@ import dev.tarn.broker.supervisor.BenchingController;
 import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.CompareDisks;
-import java.lang.reflect.Field;
+import dev.tarn.proto.KnownBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,21 +23,14 @@ import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.common.message.BeginQuorumEpochRequestData;
 import org.apache.kafka.common.metrics.Quota;
-import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftLog;
-import org.apache.kafka.raft.RaftRequest;
-import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.raft.ReplicaKey;
-import org.apache.kafka.server.ProcessRole;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.server.network.BrokerEndPoint;
@@ -57,8 +50,8 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     private final Time time;
     private final Uuid directoryId;
     private final SharedServer shared;
-    private final @Nullable BenchingController voter;
-    private final MetadataWatch metadata;
+    private final BenchingController voter;
+    private final MetadataWatch metadata = new MetadataWatch();
     private volatile @Nullable GuardedBroker broker;
     private volatile boolean quorumStarted;
 
@@ -79,11 +72,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
                 new StandardFaultHandlerFactory(),
                 ServerSocketFactory.INSTANCE);
-        voter = config.processRoles().contains(ProcessRole.ControllerRole)
-                ? new BenchingController(shared, new CleanElections(), stored._2())
-                : null;
-        metadata = new MetadataWatch(
-                voter != null ? () -> {} : () -> shared.raftManager().raftLog().flush(false));
+        voter = new BenchingController(shared, new CleanElections(), stored._2());
     }
 
     Uuid directoryId() {
@@ -92,29 +81,18 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     /** Starts to follow the metadata log, and to vote if this node does. */
     void startQuorum() {
-        if (voter != null) {
-            voter.startup();
-        } else {
-            shared.startForBroker();
-        }
+        voter.startup();
         shared.loader().installPublishers(List.of(metadata)).join();
         quorumStarted = true;
     }
 
-    /**
-     * Call it once the node has its vote. Kafka would go on asking for one, so that a retired node took back the vote that
-     * controllers remove, and the loss of one more region could end the quorum. The setting can't be changed otherwise.
-     */
-    void stopJoiningTheQuorum() {
-        try {
-            Field config = KafkaRaftClient.class.getDeclaredField("quorumConfig");
-            Field autoJoin = QuorumConfig.class.getDeclaredField("autoJoin");
-            config.setAccessible(true);
-            autoJoin.setAccessible(true);
-            autoJoin.setBoolean(config.get(raft().orElseThrow()), false);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("This version of Kafka joins its quorum in another way", e);
-        }
+    /** Once it has started. */
+    Optional<KafkaQuorum> quorum() {
+        return raft().map(raft -> new KafkaQuorum(raft, shared.clusterId(), ReplicaKey.of(id, directoryId), time));
+    }
+
+    boolean votes() {
+        return quorum().filter(KafkaQuorum::votes).isPresent();
     }
 
     /** Returns once the broker has registered and serves. */
@@ -131,7 +109,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public Optional<BenchingController> voter() {
-        return Optional.ofNullable(voter).filter(_ -> quorumStarted);
+        return Optional.of(voter).filter(_ -> quorumStarted);
     }
 
     @Override
@@ -151,37 +129,16 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 .map(LeaderAndEpoch::epoch);
     }
 
-    /**
-     * Gives a broker without a vote the announcement that a new leader sends only to voters. On its own it would ask the
-     * silent old leader and a random voter in turn, and could be fenced, though healthy, before it hit a live one.
-     */
-    void followLeader(int leaderId, int epoch) {
-        raft().filter(raft -> voter == null && raft.leaderAndEpoch().epoch() < epoch)
-                .ifPresent(raft -> raft.handle(new RaftRequest.Inbound(
-                        ListenerName.normalised(BrokerSettings.QUORUM_LISTENER),
-                        0,
-                        BeginQuorumEpochRequestData.HIGHEST_SUPPORTED_VERSION,
-                        RaftUtil.singletonBeginQuorumEpochRequest(
-                                Topic.CLUSTER_METADATA_TOPIC_PARTITION,
-                                shared.clusterId(),
-                                epoch,
-                                leaderId,
-                                Endpoints.empty(),
-                                ReplicaKey.of(id, directoryId)),
-                        time.milliseconds())));
-    }
-
     /** On a voter. */
     Optional<Long> metadataLogEnd() {
-        return raft().filter(_ -> voter != null).map(KafkaRaftClient::logEndOffset);
+        return raft().filter(_ -> votes()).map(KafkaRaftClient::logEndOffset);
     }
 
     /** As the quorum has them, which the cluster file may not. */
-    Set<Integer> voters(Placement known) {
-        ListenerName listener = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
-        return known.image().cluster().brokers().keySet().stream()
-                .filter(node ->
-                        raft().flatMap(raft -> raft.voterNode(node, listener)).isPresent())
+    Set<Integer> voters() {
+        return quorum().stream()
+                .flatMap(quorum -> quorum.voters().getVotersList().stream())
+                .map(KnownBroker::getId)
                 .collect(Collectors.toSet());
     }
 
@@ -205,7 +162,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     /** Only from a voter that has applied a record of the quorum's present epoch. */
     Optional<BrokerMetadata> describe(int brokerId, CompareDisks question) {
-        return raft().filter(_ -> voter != null)
+        return raft().filter(_ -> votes())
                 .map(KafkaRaftClient::leaderAndEpoch)
                 .flatMap(current -> metadata.image()
                         .filter(image -> image.highestOffsetAndEpoch().epoch() == current.epoch())
@@ -310,7 +267,7 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     void shedIdleConnections() {
-        if (voter != null && quorumStarted) {
+        if (quorumStarted) {
             ConnectionLimit.makeRoom(voter.socketServer(), ConnectionLimit.FOR_VOTER);
         }
         loadedBroker().ifPresent(loaded -> ConnectionLimit.makeRoom(loaded.socketServer(), ConnectionLimit.FOR_BROKER));
@@ -323,10 +280,6 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
         if (started != null) {
             started.shutdown(HANDOVER_TIMEOUT);
         }
-        if (voter != null) {
-            voter.shutdown();
-        } else {
-            shared.stopForBroker();
-        }
+        voter.shutdown();
     }
 }

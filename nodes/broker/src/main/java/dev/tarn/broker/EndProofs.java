@@ -63,9 +63,7 @@ final class EndProofs {
                     .ifPresent(copy -> {
                         answer.addAllCopies(Ints.asList(copy.state().replicas));
                         // Where nothing can be saved, a failing heartbeat must raise the alarm.
-                        if (asOfMs.isPresent()
-                                && copy.state().isr.length >= layout.majority()
-                                && placement.isInSync(copy)) {
+                        if (asOfMs.isPresent() && placement.canSave(copy) && placement.isInSync(copy)) {
                             ends.apply(partition).ifPresent(answer::setEnd);
                         }
                     });

@@ -2,10 +2,12 @@ package dev.tarn.broker;
 
 import com.google.common.base.Stopwatch;
 import dev.tarn.broker.copy.Inventory;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.DiskInventory;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.VoterList;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,11 +38,13 @@ final class Guard {
     }
 
     private final NodeParts node;
+    private final StandIn standIn;
     private final Disk disk;
     private final KafkaFiles files;
 
-    Guard(NodeParts node) {
+    Guard(NodeParts node, StandIn standIn) {
         this.node = node;
+        this.standIn = standIn;
         disk = node.disk();
         files = node.files();
     }
@@ -48,10 +52,14 @@ final class Guard {
     /** Blocks until Kafka's quorum may start on the disk. Single copies may still need {@link Repairs}. */
     Trust admit() throws Exception {
         inspect();
-        Trust trust = judge();
+        readVoters();
+        Trust trust;
+        try (standIn) {
+            trust = judge();
+        }
         int identity = files.identityChecksum();
         disk.update(stamp -> stamp.setIdentityChecksum(identity));
-        if (files.votes()) {
+        if (files.votes(disk.stamp())) {
             files.metadata().prepareVoter();
         } else {
             files.metadata().prepareObserver(disk.stamp().getMetadataEnd());
@@ -77,13 +85,23 @@ final class Guard {
         }
     }
 
+    private void readVoters() throws IOException {
+        VoterList voters = files.metadata().voters();
+        node.peers().roster().read(voters);
+        // An earlier release's stamp doesn't say so.
+        if (voters.getVotersList().stream().anyMatch(voter -> voter.getId() == KafkaLayout.brokerId(node.self()))) {
+            disk.update(stamp -> stamp.setVotes(true));
+        }
+    }
+
     private Trust judge() throws Exception {
         Stopwatch waited = Stopwatch.createStarted();
         while (true) {
+            standIn.yieldTheLead();
             Map<NodeConfig, DiskReport> reports = node.peers().ask(disk.stamp());
             // A disk that is rebuilt will count as a witness, so it must know all that the others do.
             reports.values().forEach(report -> report.getAllWitnessedMap().forEach(disk::witness));
-            switch (new Judge(node.layout(), node.self(), disk.stamp(), reports)
+            switch (new Judge(node.peers().roster(), node.self(), disk.stamp(), reports)
                     .decide(waited.elapsed().toMillis())) {
                 case Verdict.Found(Map<String, String> founders) -> {
                     files.format(founders);
@@ -108,6 +126,10 @@ final class Guard {
                     if (trustOrPause("it needs " + absent + ": " + objection.get(), POLL_SERVERS, reports)) {
                         return Trust.PRESUMED;
                     }
+                }
+                case Verdict.LendVote(String directoryId) -> {
+                    standIn.start(directoryId);
+                    pause("half the voters were lost, and the others are electing a leader with its help", POLL);
                 }
                 case Verdict.Forgotten _ -> standAside();
                 case Verdict.Condemn(String cause) -> condemn(cause, reports);
@@ -151,7 +173,7 @@ final class Guard {
     }
 
     private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
-        if (files.votes()) {
+        if (files.votes(disk.stamp())) {
             files.metadata()
                     .skipEpochs(reports.values().stream()
                             .mapToInt(DiskReport::getMetadataEpoch)
@@ -198,7 +220,8 @@ final class Guard {
             pause(reason, time);
             return false;
         }
-        if (!files.isFormatted() || (files.votes() && !files.metadata().holds(0))) {
+        if (!files.isFormatted()
+                || (files.votes(disk.stamp()) && !files.metadata().holds(0))) {
             LOG.warn(
                     "{} can't be overridden, since Kafka can't start on its disk",
                     node.self().name());

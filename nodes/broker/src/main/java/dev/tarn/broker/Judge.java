@@ -8,11 +8,14 @@ import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerSet;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.KnownBroker;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides, from one round of the other nodes' reports, whether a disk may be trusted. It does no I/O.
@@ -28,22 +31,24 @@ final class Judge {
      */
     static final long GRACE_MS = 15_000;
 
-    private final KafkaLayout layout;
+    private final Roster roster;
     private final NodeConfig self;
     private final DiskStamp stamp;
     private final Map<NodeConfig, DiskReport> reports;
     private final List<NodeConfig> otherNodes;
     private final List<NodeConfig> otherVoters;
 
-    Judge(KafkaLayout layout, NodeConfig self, DiskStamp stamp, Map<NodeConfig, DiskReport> reports) {
-        this.layout = layout;
+    /** Those that do vote, which while the members change are not those that should. */
+    private final List<NodeConfig> voters;
+
+    Judge(Roster roster, NodeConfig self, DiskStamp stamp, Map<NodeConfig, DiskReport> reports) {
+        this.roster = roster;
         this.self = self;
         this.stamp = stamp;
         this.reports = reports;
-        otherNodes =
-                layout.brokers().stream().filter(node -> !node.equals(self)).toList();
-        otherVoters =
-                layout.voters().stream().filter(node -> !node.equals(self)).toList();
+        voters = roster.voters();
+        otherNodes = roster.nodes().stream().filter(node -> !node.equals(self)).toList();
+        otherVoters = voters.stream().filter(node -> !node.equals(self)).toList();
     }
 
     Verdict decide(long waitedMs) {
@@ -84,7 +89,7 @@ final class Judge {
             return new Verdict.Wait("no voter has a log, but " + used + " belonged to one");
         }
         // One proposer, so that there is one list of founders.
-        NodeConfig proposer = layout.voters().getFirst();
+        NodeConfig proposer = roster.wanted().getFirst();
         return self.equals(proposer) ? found() : waitFor(List.of(proposer.name()), "it starts the new log");
     }
 
@@ -104,7 +109,8 @@ final class Judge {
         if (absent.isEmpty() || quorumIsSound()) {
             return new Verdict.Keep();
         }
-        if (layout.voters().size() - absent.size() < layout.quorum()
+        int standIns = names(otherVoters, DiskReport::getStandsIn).size();
+        if (voters.size() - absent.size() + standIns < quorum()
                 || (!silent(otherVoters).isEmpty() && waitedMs < GRACE_MS)) {
             return waitFor(absent, "they may know that this disk is old");
         }
@@ -119,10 +125,14 @@ final class Judge {
                 .toList();
     }
 
+    private int quorum() {
+        return voters.size() / 2 + 1;
+    }
+
     private boolean quorumIsSound() {
         return names(otherVoters, report -> isSound(report) && report.hasMetadata())
                         .size()
-                >= layout.quorum();
+                >= quorum();
     }
 
     /** Copies in several regions are a cluster that was moved. One alone is cheaper to rebuild than to prove. */
@@ -134,7 +144,7 @@ final class Judge {
         List<NodeConfig> elsewhere = otherNodes.stream()
                 .filter(node -> !node.region().equals(self.region()))
                 .toList();
-        boolean cannotRebuild = layout.voters().size() <= layout.quorum();
+        boolean cannotRebuild = voters.size() <= quorum();
         return cannotRebuild || !names(elsewhere, DiskReport::getCopied).isEmpty()
                 ? new Verdict.Keep()
                 : new Verdict.Condemn("it is a copy, which may be old");
@@ -143,7 +153,14 @@ final class Judge {
     /** Once this node registers, Kafka stops counting on it. If it was the last holder, Kafka would elect it. */
     private Verdict judgeLost() {
         if (!quorumIsSound()) {
-            return new Verdict.Wait("this disk must be rebuilt, and too few other regions are running on sound disks");
+            return standIn()
+                    .map(voter -> voter.getId() == KafkaLayout.brokerId(self)
+                            ? new Verdict.LendVote(voter.getDirectoryId())
+                            : waitFor(
+                                    List.of(voter(voter).name()),
+                                    "half the voters are lost, and that one must start, if need be on an empty disk"))
+                    .orElse(new Verdict.Wait(
+                            "this disk must be rebuilt, and too few other regions are running on sound disks"));
         }
         for (DiskReport report : reports.values()) {
             for (BrokerSet ids : report.getMetadata().getOtherHoldersList()) {
@@ -161,6 +178,42 @@ final class Judge {
             }
         }
         return new Verdict.Rebuild();
+    }
+
+    /** The one voter that may vote with no memory, if this region had half the votes and has lost them all. */
+    private Optional<KnownBroker> standIn() {
+        List<KnownBroker> all = roster.voterList().getVotersList();
+        List<KnownBroker> away = all.stream()
+                .filter(voter -> !reports.containsKey(voter(voter)) || !remembers(reports.get(voter(voter))))
+                .toList();
+        // Any of them may know of a later change of the voters.
+        List<NodeConfig> elsewhere = Stream.concat(
+                        roster.wanted().stream().filter(node -> !node.region().equals(self.region())),
+                        all.stream().filter(voter -> !away.contains(voter)).map(this::voter))
+                .distinct()
+                .toList();
+        List<KnownBroker> members = away.stream()
+                .filter(voter -> roster.members().contains(voter(voter)))
+                .toList();
+        if (!roster.canOutlastARegion()
+                || 2 * away.size() != all.size()
+                || !members.stream().allMatch(voter -> voter(voter).region().equals(self.region()))
+                || names(elsewhere, report -> remembers(report) && report.hasVoters())
+                                .size()
+                        < elsewhere.size()
+                || reports.values().stream().anyMatch(report -> report.hasLeadsEpoch() || report.getStandsIn())) {
+            return Optional.empty();
+        }
+        // To a node that has an odd list with it in, its vote alone could make a majority.
+        return members.stream()
+                .filter(voter -> reports.values().stream()
+                        .map(report -> report.getVoters().getVotersList())
+                        .allMatch(theirs -> theirs.equals(all) || !theirs.contains(voter)))
+                .findFirst();
+    }
+
+    private NodeConfig voter(KnownBroker voter) {
+        return roster.node(voter);
     }
 
     static boolean remembers(DiskReport report) {

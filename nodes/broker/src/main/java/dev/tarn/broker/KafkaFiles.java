@@ -10,6 +10,7 @@ import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.DiskStampOrBuilder;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -71,7 +72,7 @@ final class KafkaFiles {
         }
     }
 
-    private Path identityFile() {
+    Path identityFile() {
         return dir().resolve("meta.properties");
     }
 
@@ -79,8 +80,13 @@ final class KafkaFiles {
         return Hashing.crc32c().hashBytes(Files.readAllBytes(identityFile())).asInt();
     }
 
-    boolean votes() {
-        return new KafkaLayout(cluster).voters().contains(node);
+    String directoryId() throws IOException {
+        return Utils.loadProps(identityFile().toString()).getProperty("directory.id");
+    }
+
+    /** Whether the node votes or soon may, so that its metadata must keep what it has promised. */
+    boolean votes(DiskStampOrBuilder stamp) {
+        return stamp.getVotes() || new KafkaLayout(cluster).voters().contains(node);
     }
 
     MetadataFiles metadata() {

@@ -3,19 +3,15 @@ package dev.tarn.broker;
 import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
-import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
-import dev.tarn.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 
@@ -37,7 +33,6 @@ final class KafkaRunner implements AutoCloseable {
         READY
     }
 
-    private final ClusterConfig cluster;
     private final NodeParts node;
     private final EmbeddedKafka kafka;
     private final Trims trims;
@@ -46,9 +41,8 @@ final class KafkaRunner implements AutoCloseable {
     private final CatchUp catchUp;
     private volatile Stage stage = Stage.CATCHING_UP;
 
-    KafkaRunner(ClusterConfig cluster, NodeParts node, Trims trims, EmbeddedKafka kafka) {
+    KafkaRunner(NodeParts node, Trims trims, EmbeddedKafka kafka) {
         this.trims = trims;
-        this.cluster = cluster;
         this.node = node;
         this.kafka = kafka;
         refusals = new Refusals(node, kafka);
@@ -77,11 +71,12 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     /** Returns true once the node is ready, or false if the quorum turns out to lack what the disk knows. */
-    boolean run(Guard.Trust trust) throws IOException, InterruptedException {
+    boolean run(Guard.Trust trust, boolean rejoins) throws IOException, InterruptedException {
         kafka.startQuorum();
         if (!catchUp()) {
             return false;
         }
+        node.peers().roster().caughtUp();
         stage = Stage.REPAIRING;
         Repairs repairs = new Repairs(node, this::placement);
         repairs.run(trust);
@@ -103,7 +98,7 @@ final class KafkaRunner implements AutoCloseable {
             node.files().deleteStrays(placement()::hasTopic);
         }
         scrubber.start();
-        if (node.files().votes()) {
+        if (rejoins) {
             awaitVote();
         }
         node.disk().update(stamp -> stamp.setPhase(DiskPhase.DISK_JOINED));
@@ -111,7 +106,6 @@ final class KafkaRunner implements AutoCloseable {
             Thread.sleep(Guard.POLL);
         }
         Utils.delete(node.dir().repairs().toFile());
-        kafka.stopJoiningTheQuorum();
         stage = Stage.READY;
         return true;
     }
@@ -154,20 +148,10 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     private void awaitVote() throws InterruptedException {
-        try (Admin admin = new KafkaClients(cluster).admin()) {
-            while (!votes(admin)) {
-                Thread.sleep(Guard.POLL);
-            }
+        while (!kafka.votes()) {
+            Thread.sleep(Guard.POLL);
         }
-    }
-
-    private boolean votes(Admin admin) throws InterruptedException {
-        try {
-            return admin.describeMetadataQuorum().quorumInfo().get().voters().stream()
-                    .anyMatch(voter -> voter.replicaDirectoryId().equals(kafka.directoryId()));
-        } catch (ExecutionException noQuorum) {
-            return false;
-        }
+        kafka.quorum().orElseThrow().stopJoining();
     }
 
     /** Notes what the disk holds now, and so must hold at its next start. */
@@ -175,6 +159,7 @@ final class KafkaRunner implements AutoCloseable {
         if (stage != Stage.CATCHING_UP) {
             OffsetAndEpoch last = placement().image().highestOffsetAndEpoch();
             stamp.setMetadataEnd(last.offset() + 1).setMetadataEpoch(last.epoch());
+            stamp.setVotes(kafka.votes() || node.peers().roster().wanted().contains(node.self()));
         }
         kafka.logs().ifPresent(logs -> {
             Inventory inventory = node.disk().inventory().updated(logs, trims::approved);

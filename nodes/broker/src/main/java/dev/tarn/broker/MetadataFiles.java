@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.proto.VoterList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,9 +10,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.ControlRecordUtils;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
+import org.apache.kafka.raft.VoterSet;
 import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 
@@ -44,6 +51,35 @@ record MetadataFiles(Path dir) {
             }
         }
         return Math.max(reached, next) >= end && (end == 0 || !Files.exists(ballotFile()) || ballot().isPresent());
+    }
+
+    /** The last list of voters that can be read, or an empty one. */
+    VoterList voters() throws IOException {
+        VoterList last = VoterList.getDefaultInstance();
+        for (Segment snapshot : Segment.list(dir, ".checkpoint")) {
+            last = voters(new Segment(snapshot.file(), 0), _ -> snapshot.base() - 1, last);
+        }
+        for (Segment segment : Segment.list(dir)) {
+            last = voters(segment, Record::offset, last);
+        }
+        return last;
+    }
+
+    private static VoterList voters(Segment file, ToLongFunction<Record> offset, VoterList before) throws IOException {
+        VoterList last = before;
+        try (BatchReader reader = file.read()) {
+            for (RecordBatch batch = reader.next(); batch != null; batch = reader.next()) {
+                for (Record record : batch.isControlBatch() ? batch : List.<Record>of()) {
+                    if (ControlRecordType.parse(record.key()) == ControlRecordType.KRAFT_VOTERS) {
+                        VoterList found = KafkaQuorum.describe(
+                                VoterSet.fromVotersRecord(ControlRecordUtils.deserializeVotersRecord(record)),
+                                offset.applyAsLong(record));
+                        last = found.getOffset() >= last.getOffset() ? found : last;
+                    }
+                }
+            }
+        }
+        return last;
     }
 
     /** Kafka reads this log whole at each start, so it can make again what has no checksum. */

@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CompareDisks;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Calls to the guards of the other log nodes. */
@@ -27,19 +29,23 @@ final class Peers {
     private static final long TIMEOUT_MS = 1000;
     private static final long READ_TIMEOUT_MS = 10_000;
 
-    private final KafkaLayout layout;
+    private final Roster roster;
     private final NodeConfig self;
     private final Transport transport;
 
-    Peers(KafkaLayout layout, NodeConfig self, Transport transport) {
-        this.layout = layout;
+    Peers(Roster roster, NodeConfig self, Transport transport) {
+        this.roster = roster;
         this.self = self;
         this.transport = transport;
     }
 
+    Roster roster() {
+        return roster;
+    }
+
     /** Doesn't wait for the voters to hear it. Their replies go to the listener. */
-    void tell(long tick, BiConsumer<NodeConfig, DiskReport> listener) {
-        call(layout.voters(), CompareDisks.newBuilder().setTick(tick))
+    void tell(long tick, int quorumEpoch, BiConsumer<NodeConfig, DiskReport> listener) {
+        call(witnesses(), CompareDisks.newBuilder().setTick(tick).setQuorumEpoch(quorumEpoch))
                 .forEach((voter, reply) -> reply.thenAccept(report -> {
                     if (report != null) {
                         listener.accept(voter, report);
@@ -47,17 +53,39 @@ final class Peers {
                 }));
     }
 
+    /** A node must have heard the others' ticks by the time that it gets its vote. */
+    private List<NodeConfig> witnesses() {
+        return Stream.concat(roster.voters().stream(), roster.wanted().stream())
+                .distinct()
+                .toList();
+    }
+
     /** The reports of those that answer in time. */
     Map<NodeConfig, DiskReport> ask(DiskStamp stamp) {
-        return ask(layout.brokers(), question(stamp));
+        List<NodeConfig> nodes = roster.nodes();
+        Map<NodeConfig, DiskReport> reports = askAtStart(nodes, stamp);
+        // They may tell of a retired node that still counts.
+        return nodes.containsAll(roster.nodes()) ? reports : askAtStart(roster.nodes(), stamp);
     }
 
     Map<NodeConfig, DiskReport> askVoters(DiskStamp stamp) {
-        return ask(layout.voters(), question(stamp));
+        return askAtStart(witnesses(), stamp);
+    }
+
+    private Map<NodeConfig, DiskReport> askAtStart(List<NodeConfig> nodes, DiskStamp stamp) {
+        Map<NodeConfig, DiskReport> reports = ask(nodes, question(stamp));
+        roster.hear(reports.values());
+        return reports;
     }
 
     Map<NodeConfig, DiskReport> askForEnds() {
-        return ask(layout.brokers(), CompareDisks.newBuilder().setWantsEnds(true));
+        return ask(roster.nodes(), CompareDisks.newBuilder().setWantsEnds(true));
+    }
+
+    /** Those of the nodes that answer in time, and say that they should vote. */
+    Set<NodeConfig> wantingVotes(Set<NodeConfig> nodes) {
+        return Maps.filterValues(ask(List.copyOf(nodes), CompareDisks.newBuilder()), DiskReport::getWantsVote)
+                .keySet();
     }
 
     static CompareDisks.Builder question(DiskStamp stamp) {
@@ -70,7 +98,7 @@ final class Peers {
     /** The other nodes among those with these broker ids. */
     List<NodeConfig> among(IntStream ids) {
         Set<Integer> wanted = ids.boxed().collect(toSet());
-        return layout.brokers().stream()
+        return roster.nodes().stream()
                 .filter(node -> !node.equals(self) && wanted.contains(KafkaLayout.brokerId(node)))
                 .toList();
     }

@@ -3,12 +3,16 @@ package dev.tarn.broker;
 import com.google.common.primitives.Ints;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.BrokerSet;
+import dev.tarn.proto.KnownBroker;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -59,6 +63,34 @@ record Placement(MetadataImage image, int brokerId) {
         return Ints.contains(copy.state().isr, brokerId);
     }
 
+    /** Whether enough of its copies are in sync. */
+    boolean canSave(Copy copy) {
+        String needed = image.configs()
+                .configMapForResource(new ConfigResource(
+                        ConfigResource.Type.TOPIC, copy.partition().topic()))
+                .getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "1");
+        return copy.state().isr.length >= Integer.parseInt(needed);
+    }
+
+    /** The brokers that have a copy of any partition. */
+    static List<KnownBroker> holders(MetadataImage image) {
+        return image.topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().values().stream())
+                .flatMapToInt(state -> IntStream.of(state.replicas))
+                .distinct()
+                .sorted()
+                .mapToObj(image.cluster()::broker)
+                .filter(Objects::nonNull)
+                .flatMap(broker -> broker.node(BrokerSettings.BROKER_LISTENER).stream())
+                .map(broker -> KnownBroker.newBuilder()
+                        .setId(broker.id())
+                        .setRegion(Objects.requireNonNullElse(broker.rack(), ""))
+                        .setHost(broker.host())
+                        .setPort(broker.port())
+                        .build())
+                .toList();
+    }
+
     long copiesOutOfSync() {
         return copies().filter(copy -> !isInSync(copy)).count();
     }
@@ -90,6 +122,7 @@ record Placement(MetadataImage image, int brokerId) {
         return BrokerMetadata.newBuilder()
                 .setBrokerEpoch(brokerEpoch())
                 .setOffset(image.offset())
+                .addAllHolders(holders(image))
                 .addAllOtherHolders(otherHolders);
     }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.log.ClockReading;
-import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Nothing;
@@ -48,7 +47,7 @@ final class Timekeeper implements AutoCloseable {
     private static final int NODES_ASKED_IN_A_REGION = 3;
 
     private final NodeConfig self;
-    private final List<NodeConfig> asked;
+    private final Roster roster;
     private final Path file;
     private final Timekeeping keeping;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
@@ -61,14 +60,11 @@ final class Timekeeper implements AutoCloseable {
     private long savedMs = monotonicMs();
     private String lastProblem = "";
 
-    Timekeeper(KafkaLayout layout, NodeConfig self) {
+    Timekeeper(Roster roster, NodeConfig self) {
         this.self = self;
-        asked = layout.brokers().stream().collect(groupingBy(NodeConfig::region)).values().stream()
-                .flatMap(nodes -> nodes.stream().limit(NODES_ASKED_IN_A_REGION))
-                .filter(node -> !node.equals(self))
-                .toList();
+        this.roster = roster;
         file = Path.of(self.dir(), "clock.gz");
-        keeping = new Timekeeping(layout.majority(), Timekeeper::monotonicMs, read(file));
+        keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, read(file));
         standing = keeping.report();
     }
 
@@ -121,9 +117,20 @@ final class Timekeeper implements AutoCloseable {
         }
     }
 
+    private List<NodeConfig> asked() {
+        return roster.nodes().stream()
+                .filter(node -> !node.region().isEmpty())
+                .collect(groupingBy(NodeConfig::region))
+                .values()
+                .stream()
+                .flatMap(nodes -> nodes.stream().limit(NODES_ASKED_IN_A_REGION))
+                .filter(node -> !node.equals(self))
+                .toList();
+    }
+
     private List<Heard> hear(Transport transport) {
         Map<NodeConfig, CompletableFuture<Optional<Heard>>> answers = new HashMap<>();
-        for (NodeConfig node : asked) {
+        for (NodeConfig node : asked()) {
             long sentMs = monotonicMs();
             answers.put(
                     node,

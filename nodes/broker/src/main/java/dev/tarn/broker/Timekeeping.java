@@ -9,6 +9,7 @@ import dev.tarn.proto.ClockReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class Timekeeping {
             @Nullable ClockReading log,
             ClockReport report) {}
 
-    private final int majority;
+    private final IntSupplier majority;
     private final LongSupplier monotonicMs;
     private final long floorMs;
     private List<ClockDoubt> past;
@@ -55,7 +56,7 @@ final class Timekeeping {
     private boolean everConfirmed;
 
     /** @param saved this node's last report before it started */
-    Timekeeping(int majority, LongSupplier monotonicMs, ClockReport saved) {
+    Timekeeping(IntSupplier majority, LongSupplier monotonicMs, ClockReport saved) {
         this.majority = majority;
         this.monotonicMs = monotonicMs;
         floorMs = Math.max(saved.getFloorMs(), saved.getLogMs());
@@ -85,7 +86,7 @@ final class Timekeeping {
         List<Heard> heard = all.stream()
                 .filter(node -> !patient || node.wall == null || node.wall.errorMs() <= EXACT_MS)
                 .toList();
-        if (heard.stream().map(Heard::region).distinct().count() < majority) {
+        if (heard.stream().map(Heard::region).distinct().count() < majority.getAsInt()) {
             return;
         }
         List<ClockReading> running = confirmedLogs(heard);
@@ -176,7 +177,7 @@ final class Timekeeping {
                 .map(nodes -> walls(nodes).toList())
                 .flatMap(walls -> ClockReading.agreed(walls, walls.size() / 2 + 1, TOLERANCE_MS).stream())
                 .toList();
-        return ClockReading.agreed(regions, majority, TOLERANCE_MS);
+        return ClockReading.agreed(regions, majority.getAsInt(), TOLERANCE_MS);
     }
 
     private static Stream<ClockReading> walls(List<Heard> heard) {

@@ -23,5 +23,8 @@ sealed interface Verdict {
     /** Gives it a new identity, under which it catches up with the others. */
     record Rebuild() implements Verdict {}
 
+    /** Runs a {@link StandIn} for its former self, which had this directory id, and goes on waiting. */
+    record LendVote(String directoryId) implements Verdict {}
+
     record Wait(String reason) implements Verdict {}
 }

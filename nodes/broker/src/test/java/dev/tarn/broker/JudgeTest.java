@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 0 to 2 vote, and node 3 is a plain broker. */
@@ -147,7 +148,9 @@ class JudgeTest {
                 .build();
         Map<NodeConfig, DiskReport> others = new LinkedHashMap<>(reports);
         others.remove(self);
-        return new Judge(new KafkaLayout(cluster), self, stamp, others).decide(waitedMs);
+        Roster roster = new Roster(cluster, Optional::empty);
+        roster.hear(others.values());
+        return new Judge(roster, self, stamp, others).decide(waitedMs);
     }
 
     private void hear(int index, DiskReport.Builder report) {

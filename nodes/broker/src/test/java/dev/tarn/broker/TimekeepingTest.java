@@ -38,7 +38,7 @@ class TimekeepingTest {
         boolean released;
         long startedMs;
         long lastMs;
-        Timekeeping keeping = new Timekeeping(2, () -> 0, ClockReport.getDefaultInstance());
+        Timekeeping keeping = new Timekeeping(() -> 2, () -> 0, ClockReport.getDefaultInstance());
 
         Node(String region) {
             this.region = region;
@@ -46,7 +46,7 @@ class TimekeepingTest {
 
         void start() {
             ClockReport saved = keeping.report().toBuilder().setLogMs(lastMs).build();
-            keeping = new Timekeeping(2, () -> nowMs - frozenMs, saved);
+            keeping = new Timekeeping(() -> 2, () -> nowMs - frozenMs, saved);
             up = true;
             startedMs = nowMs;
             lastMs = 0;

@@ -9,6 +9,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.Members;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.TopicAudit;
 import dev.tarn.protocol.TarnException;
@@ -27,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +54,10 @@ final class Auditor {
 
     private final Map<Topic, String> dangers = new HashMap<>();
     private final Set<Topic> moving = new HashSet<>();
+    /** Those that {@link #moving} and {@link #changing} speak of. */
+    private @Nullable Members audited;
+
+    private boolean changing;
     private long nextRoundMs;
     private int running;
 
@@ -70,9 +76,16 @@ final class Auditor {
         nextRoundMs = loop.nowMs();
     }
 
-    /** How many topics have copies that are not yet where the members are. */
+    /** How many topics have copies that are not yet where the members are. It is 0 only once a change is wholly done. */
     int moving() {
-        return moving.size();
+        return Math.max(moving.size(), changing ? 1 : 0);
+    }
+
+    /** For when another controller is on duty. */
+    void rest() {
+        retain(Set.of());
+        audited = null;
+        changing = false;
     }
 
     /** Forgets the topics that have been deleted. */
@@ -87,6 +100,9 @@ final class Auditor {
         if (!States.upgraded(state) || running >= AUDITS_AT_ONCE) {
             return;
         }
+        if (!state.getMembers().equals(audited)) {
+            doubtAll(state);
+        }
         if (!round.isEmpty()) {
             States.dataset(state, round.remove())
                     .filter(dataset -> dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST)
@@ -95,11 +111,30 @@ final class Auditor {
             nextRoundMs = loop.nowMs() + SHORTEST_ROUND_MS;
             round.addAll(state.getDatasetsMap().keySet());
             suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
-            term.once("voters", admin::removeStrayVoters);
+            term.once(
+                    "members",
+                    () -> admin.isChanging()
+                            .thenAcceptAsync(
+                                    found -> changing =
+                                            found || !state.getMembers().equals(audited),
+                                    loop));
             term.once(
                     new Job(0),
                     () -> admin.describe(Topic.CONTROL)
                             .thenAcceptAsync(status -> status.ifPresent(found -> repair(Topic.CONTROL, found)), loop));
+        }
+    }
+
+    /** Each topic counts as moving until an audit has shown otherwise. */
+    private void doubtAll(ClusterState state) {
+        audited = state.getMembers();
+        changing = true;
+        moving.add(Topic.CONTROL);
+        for (Dataset dataset : state.getDatasetsMap().values()) {
+            if (dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST) {
+                moving.add(Topic.stream(dataset.getId()));
+                States.neededPushes(dataset).forEach(push -> moving.add(Topic.batch(dataset.getId(), push.getId())));
+            }
         }
     }
 
@@ -124,6 +159,7 @@ final class Auditor {
                         found -> {
                             if (found.isEmpty()
                                     || (topic.identity() != 0 && found.get().identity() != topic.identity())) {
+                                moving.remove(topic.withIdentity(0));
                                 return completedFuture(new Finding(
                                         0,
                                         fault(

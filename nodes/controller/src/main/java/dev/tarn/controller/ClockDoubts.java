@@ -12,6 +12,7 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Tells in which spans of time the log may have stamped records wrongly. */
 public interface ClockDoubts {
@@ -23,12 +24,13 @@ public interface ClockDoubts {
     CompletableFuture<List<ClockDoubt>> ask();
 
     /** Log nodes pass their doubts on to each other, so those that are down needn't answer. */
-    static ClockDoubts of(List<NodeConfig> logNodes, Transport transport) {
-        if (logNodes.isEmpty()) {
+    static ClockDoubts of(Supplier<List<NodeConfig>> logNodes, Transport transport) {
+        if (logNodes.get().isEmpty()) {
             return NONE;
         }
-        return () -> StreamMarks.all(
-                        logNodes.stream().map(node -> report(node, transport)).toList())
+        return () -> StreamMarks.all(logNodes.get().stream()
+                        .map(node -> report(node, transport))
+                        .toList())
                 .thenApply(answers -> {
                     if (answers.stream().allMatch(Optional::isEmpty)) {
                         throw new TarnException(ErrorCode.UNAVAILABLE, "No log node says how its clock stands");

@@ -52,6 +52,7 @@ final class Commands {
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
                 command.getDatasetId() == 0 ? log.catchUp().thenCompose(_ -> delete(command)) : delete(command);
+            case SET_MEMBERS -> prepared(() -> setMembers(command));
             default -> append(command);
         };
     }
@@ -88,6 +89,11 @@ final class Commands {
 
     private CompletableFuture<Long> append(Command command) {
         return log.append(ControlFold.record(command));
+    }
+
+    private CompletableFuture<Command> setMembers(Command command) {
+        rehearse(command);
+        return admin.checkChange(command.getSetMembers()).thenApply(_ -> command);
     }
 
     private CompletableFuture<Command> create(Command asked) {

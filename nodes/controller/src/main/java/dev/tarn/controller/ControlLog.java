@@ -262,6 +262,7 @@ final class ControlLog {
                 membersChecked = true;
             }
             admin.follow(state.getMembers());
+            log.useNodesOf(state.getMembers());
         }
         return !refusal.isDone();
     }

@@ -13,7 +13,6 @@ import dev.tarn.protocol.NoteFile;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.RunningNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -51,12 +50,7 @@ public final class ControllerNode implements RunningNode {
                 cluster,
                 node,
                 new Controller.Environment(
-                        loop,
-                        InstantSource.system(),
-                        ClockDoubts.of(cluster.nodes(Role.LOG), transport),
-                        log,
-                        admin,
-                        meters),
+                        loop, InstantSource.system(), ClockDoubts.of(admin::logNodes, transport), log, admin, meters),
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
                         : RebuildBudget.DEFAULT,

@@ -63,7 +63,7 @@ final class Janitor {
     void tick() {
         if (!onDuty()) {
             strays.clear();
-            auditor.retain(Set.of());
+            auditor.rest();
             return;
         }
         auditor.tick();

@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Members;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
@@ -10,8 +11,8 @@ import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.StateSources;
@@ -69,6 +70,8 @@ public final class ServerCore implements CallHandler {
     private final Budget inbound;
     private final Budget outbound;
     private final EmbeddedBudgets embedded;
+    private final LogNodes logNodes;
+    private final LogEnds logEnds;
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
@@ -111,6 +114,8 @@ public final class ServerCore implements CallHandler {
                 resources.loop(),
                 resources.unlimitedBudgets(),
                 resources.sizes().bulkChunk());
+        logNodes = new LogNodes(cluster);
+        logEnds = new LogEnds(resources, logNodes.get());
         replicas = new Replicas(new Host(
                 new Holder.Server(node.name(), node.region()),
                 resources,
@@ -120,7 +125,7 @@ public final class ServerCore implements CallHandler {
                 disk,
                 room,
                 inbound,
-                new LogEnds(resources, cluster.nodes(Role.LOG)),
+                logEnds,
                 reporter::sendSoon,
                 control::refresh));
         feeds = new FeedServer(resources, replicas, outbound, embedded);
@@ -171,6 +176,7 @@ public final class ServerCore implements CallHandler {
         Count.registerAll(resources.meters());
         control.addListener(state -> {
             stateUnsaved = true;
+            followMembers(state.getMembers());
             followControl();
             if (control.awaitedOffset() > lastReport.getControlOffset()) {
                 reporter.sendSoon();
@@ -181,6 +187,14 @@ public final class ServerCore implements CallHandler {
         activity.repeat(MEASURE_MS, this::measure);
         reporter.start();
         checkpointer.start();
+    }
+
+    private void followMembers(Members members) {
+        resources.log().useNodesOf(members);
+        resources.clockWitness().follow(members);
+        if (logNodes.follow(members)) {
+            logEnds.use(logNodes.get());
+        }
     }
 
     private void endWarming() {

@@ -7,7 +7,7 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.config.ClusterConfig;
-import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.work.ClockWitness;
@@ -44,7 +44,7 @@ public record Threads(ClusterConfig cluster, String name, int perPool, UnaryOper
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS)),
                 Resources.Sizes.forCores(Runtime.getRuntime().availableProcessors()),
                 machine,
-                ClockWitness.of(loop, cluster.nodes(Role.LOG), machine.processId(), live.transport()));
+                ClockWitness.of(loop, new LogNodes(cluster), machine.processId(), live.transport()));
     }
 
     /** Half of the memory beside the heap is for indexes, which leaves the rest to buffers and the page cache. */

@@ -40,9 +40,11 @@ class NineLogNodesIT {
                 before.up();
                 idlePartitionsStayFreshAndAddNothingToTheLog(cluster, before);
 
+                before.kill(List.of(before.node("east-log-3")));
                 ClusterFile.write(cluster.tarn.file(), nine.withVotersPerRegion(3));
                 cluster.tarn.tarn("cluster", "apply", "--confirm");
                 after = open(cluster);
+                theChangeOutlastsARegion(cluster, after);
                 for (String number : List.of("2", "3", "1")) {
                     for (String region : nine.regions()) {
                         List<LocalNode> next = List.of(after.node(region + "-log-" + number));
@@ -86,6 +88,15 @@ class NineLogNodesIT {
                 after.kill(after.nodes());
             }
         }
+    }
+
+    /** One of its nodes was down already, so the change is still under way. */
+    private static void theChangeOutlastsARegion(SmallCluster cluster, LocalCluster local) {
+        local.kill(local.nodes(node -> node.role() == Role.LOG && node.region().equals("east")));
+        try (TarnClient client = cluster.connect("central")) {
+            KEYS.forEach(key -> soon().untilAsserted(() -> client.raw("idle").put(key, key)));
+        }
+        local.up();
     }
 
     private static void idlePartitionsStayFreshAndAddNothingToTheLog(SmallCluster cluster, LocalCluster local)

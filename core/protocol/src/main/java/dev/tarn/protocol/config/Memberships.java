@@ -26,6 +26,8 @@ public final class Memberships {
                                 .setName(node.name())
                                 .setRegion(node.region())
                                 .setVoter(voters.contains(node))
+                                .setHost(node.host())
+                                .setPort(node.port())
                                 .build())
                         .toList())
                 .build();

@@ -26,6 +26,9 @@ public record NodeConfig(
 
     public static final int PORTS = 4;
 
+    /** How far past {@code port} a log node's {@link #quorumPort} is. */
+    public static final int QUORUM_PORT = 1;
+
     public NodeConfig(
             String name, Role role, String region, String zone, String host, String listen, int port, String dir) {
         this(name, role, region, zone, host, listen, port, dir, List.of());
@@ -38,7 +41,7 @@ public record NodeConfig(
 
     /** On a log node: Kafka's metadata quorum. */
     public int quorumPort() {
-        return port + 1;
+        return port + QUORUM_PORT;
     }
 
     /** On a gateway. */

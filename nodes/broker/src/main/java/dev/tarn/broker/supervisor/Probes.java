@@ -24,18 +24,17 @@ final class Probes {
 
     private record Answer(long atMs, long roundTripMs, LogVitals vitals) {}
 
-    private final List<NodeConfig> others;
     private final Transport transport;
     private final LongSupplier clockMs;
     private final Map<NodeConfig, Answer> answers = new ConcurrentHashMap<>();
 
-    Probes(List<NodeConfig> others, Transport transport, LongSupplier clockMs) {
-        this.others = others;
+    Probes(Transport transport, LongSupplier clockMs) {
         this.transport = transport;
         this.clockMs = clockMs;
     }
 
-    void send() {
+    void send(List<NodeConfig> others) {
+        answers.keySet().retainAll(others);
         for (NodeConfig node : others) {
             long sentMs = clockMs.getAsLong();
             transport.call(node.guardAddress(), ASK, TIMEOUT_MS).thenAccept(reply -> {

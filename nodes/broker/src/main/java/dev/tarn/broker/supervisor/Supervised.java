@@ -13,7 +13,7 @@ public interface Supervised {
 
     void resign(int epoch);
 
-    /** Once it has started, on a node that votes. */
+    /** Once it has started. */
     Optional<BenchingController> voter();
 
     /** The size of all its copies. */

@@ -50,20 +50,20 @@ public final class Supervisor implements AutoCloseable {
     /** How often leaders go back to their usual brokers. Kafka's own timer for that would undo a hub. */
     private static final long REBALANCE_MS = 30_000;
 
-    private final KafkaLayout layout;
+    private final Supplier<Lineup> lineups;
     private final NodeConfig self;
-    private final List<String> regions;
     private final Supplier<Optional<? extends Supervised>> kafka;
     private final SyncProbe syncs;
     private final Probes probes;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-supervisor").daemon().factory());
+    private volatile Lineup lineup;
     private volatile LogVitals sampled = LogVitals.getDefaultInstance();
     private volatile Optional<Supervision> supervision = Optional.empty();
     private final LongAdder actions = new LongAdder();
     // Only the thread touches these.
     private final Vitals vitals;
-    private final Verdicts verdicts;
+    private Verdicts verdicts;
     private final Bench bench = new Bench();
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
@@ -71,25 +71,39 @@ public final class Supervisor implements AutoCloseable {
     private int sweptEpoch = -1;
 
     public Supervisor(
-            KafkaLayout layout, NodeConfig self, Transport transport, Supplier<Optional<? extends Supervised>> kafka) {
-        this.layout = layout;
+            Supplier<Lineup> lineups,
+            NodeConfig self,
+            Transport transport,
+            Supplier<Optional<? extends Supervised>> kafka) {
+        this.lineups = lineups;
         this.self = self;
         this.kafka = kafka;
-        regions = layout.brokers().stream().map(NodeConfig::region).distinct().toList();
         syncs = new SyncProbe(Path.of(self.dir(), "probe"));
-        probes = new Probes(
-                layout.brokers().stream().filter(node -> !node.equals(self)).toList(), transport, Supervisor::nowMs);
+        probes = new Probes(transport, Supervisor::nowMs);
         vitals = new Vitals(self, nowMs());
-        verdicts = new Verdicts(self, layout.brokers(), layout.voters(), nowMs());
+        lineup = new Lineup(List.of(), List.of());
+        verdicts = new Verdicts(self, List.of(), List.of(), nowMs());
     }
 
     public void start(MeterRegistry metrics) {
-        SupervisorMeters.register(metrics, this, layout.brokers(), votes() ? otherRegions() : List.of());
+        SupervisorMeters meters = new SupervisorMeters(metrics, this);
         syncs.start();
         repeat(SAMPLE_MS, () -> sampled = vitals.sample(kafka.get(), nowMs()));
-        if (votes()) {
-            repeat(PROBE_MS, probes::send);
-            repeat(JUDGE_MS, this::judge);
+        repeat(PROBE_MS, () -> {
+            followLineup(meters);
+            probes.send(lineup.nodes().stream()
+                    .filter(node -> votes() && !node.equals(self))
+                    .toList());
+        });
+        repeat(JUDGE_MS, this::judge);
+    }
+
+    private void followLineup(SupervisorMeters meters) {
+        Lineup next = lineups.get();
+        if (!next.equals(lineup)) {
+            lineup = next;
+            verdicts = new Verdicts(self, next.nodes(), next.voters(), nowMs());
+            meters.cover(votes() ? next.nodes() : List.of(), votes() ? otherRegions() : List.of());
         }
     }
 
@@ -117,11 +131,13 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private boolean votes() {
-        return layout.voters().contains(self);
+        return lineup.voters().contains(self);
     }
 
     private List<String> otherRegions() {
-        return regions.stream().filter(region -> !region.equals(self.region())).toList();
+        return lineup.regions().stream()
+                .filter(region -> !region.equals(self.region()))
+                .toList();
     }
 
     private void repeat(long periodMs, Runnable task) {
@@ -139,9 +155,13 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private void judge() {
+        if (!votes()) {
+            supervision = Optional.empty();
+            return;
+        }
         Map<NodeConfig, LogVitals> heard = probes.heard();
         heard.put(self, vitals());
-        Survey survey = new Survey(regions, heard);
+        Survey survey = new Survey(lineup.regions(), heard);
         Verdict verdict = verdicts.judge(survey, nowMs());
         Supervised running = kafka.get().orElse(null);
         BenchingController voter = running == null ? null : running.voter().orElse(null);
@@ -177,7 +197,7 @@ public final class Supervisor implements AutoCloseable {
 
     /** A new leader would give every broker a whole session, even those that fell silent with the old one. */
     private void fenceLostRegions(BenchingController voter, MetadataImage image, List<String> connected) {
-        layout.brokers().stream()
+        lineup.nodes().stream()
                 .filter(node ->
                         connected.contains(self.region()) && !connected.contains(node.region()) && probes.isGone(node))
                 .flatMap(node -> Stream.ofNullable(image.cluster().broker(KafkaLayout.brokerId(node))))
@@ -187,7 +207,7 @@ public final class Supervisor implements AutoCloseable {
     /** A failure needs no handling: the next round starts from what has come of it. */
     private void placeLeaders(Leaders leaders, Optional<String> hub) {
         if (hub.isPresent()) {
-            election = leaders.to(layout.brokers().stream()
+            election = leaders.to(lineup.nodes().stream()
                     .filter(node -> node.region().equals(hub.get()))
                     .map(KafkaLayout::brokerId)
                     .collect(toSet()));
@@ -198,7 +218,7 @@ public final class Supervisor implements AutoCloseable {
     }
 
     private List<Bench.Partition> partitions(MetadataImage image) {
-        Set<Integer> gone = layout.brokers().stream()
+        Set<Integer> gone = lineup.nodes().stream()
                 .filter(probes::isGone)
                 .map(KafkaLayout::brokerId)
                 .collect(toSet());
@@ -206,7 +226,9 @@ public final class Supervisor implements AutoCloseable {
         for (TopicImage topic : image.topics().topicsById().values()) {
             int needed = Integer.parseInt(image.configs()
                     .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
-                    .getOrDefault(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, String.valueOf(layout.majority())));
+                    .getOrDefault(
+                            TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                            String.valueOf(lineup.regions().size() / 2 + 1)));
             topic.partitions()
                     .values()
                     .forEach(state -> partitions.add(new Bench.Partition(

@@ -7,16 +7,22 @@ import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.MultiGauge.Row;
+import io.micrometer.core.instrument.Tags;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** The supervisor's metrics. */
 final class SupervisorMeters {
-    private SupervisorMeters() {}
+    private final Supervisor supervisor;
+    private final MultiGauge roundTrips;
+    private final MultiGauge benched;
+    private final MultiGauge slow;
 
-    /** @param probed the regions that this node calls, which are none unless it votes */
-    static void register(MeterRegistry metrics, Supervisor supervisor, List<NodeConfig> nodes, List<String> probed) {
+    SupervisorMeters(MeterRegistry metrics, Supervisor supervisor) {
+        this.supervisor = supervisor;
         Supplier<LogVitals> own = supervisor::vitals;
         Gauge.builder("tarn.log.sync.seconds", () -> own.get().getSyncMicros() / 1e6)
                 .description("How long an fsync takes on this node's disk")
@@ -38,26 +44,39 @@ final class SupervisorMeters {
         FunctionCounter.builder("tarn.log.supervisor.actions", supervisor, Supervisor::actions)
                 .description("Times that this node has benched another, named a hub or resigned")
                 .register(metrics);
-        for (String region : probed) {
-            Gauge.builder("tarn.log.link.round.trip.seconds", () -> roundTripSeconds(own.get(), region))
-                    .tag("to", region)
-                    .description("From this voter to a region's nearest log node; infinite if none answers")
-                    .register(metrics);
-        }
-        for (NodeConfig node : probed.isEmpty() ? List.<NodeConfig>of() : nodes) {
-            Gauge.builder("tarn.log.benched", verdict(supervisor, now -> now.containsBenched(node.name())))
-                    .tag("log_node", node.name())
-                    .description("1 while a log node is left out of saving because it is slow")
-                    .register(metrics);
-            Gauge.builder("tarn.log.slow", verdict(supervisor, now -> now.containsSlow(node.name())))
-                    .tag("log_node", node.name())
-                    .description("1 while a log node is slow, and can't be spared")
-                    .register(metrics);
-        }
+        roundTrips = MultiGauge.builder("tarn.log.link.round.trip.seconds")
+                .description("From this voter to a region's nearest log node; infinite if none answers")
+                .register(metrics);
+        benched = MultiGauge.builder("tarn.log.benched")
+                .description("1 while a log node is left out of saving because it is slow")
+                .register(metrics);
+        slow = MultiGauge.builder("tarn.log.slow")
+                .description("1 while a log node is slow, and can't be spared")
+                .register(metrics);
     }
 
-    private static Supplier<Number> verdict(Supervisor supervisor, Predicate<Supervision> holds) {
-        return () -> supervisor.supervision().filter(holds).isPresent() ? 1 : 0;
+    /** The nodes that this one judges and the regions that it calls, which are none unless it votes. */
+    void cover(List<NodeConfig> nodes, List<String> probed) {
+        roundTrips.register(probed.stream()
+                .<Row<?>>map(
+                        region -> Row.of(Tags.of("to", region), () -> roundTripSeconds(supervisor.vitals(), region)))
+                .toList());
+        benched.register(verdicts(nodes, Supervision::containsBenched));
+        slow.register(verdicts(nodes, Supervision::containsSlow));
+    }
+
+    private List<Row<?>> verdicts(List<NodeConfig> nodes, BiPredicate<Supervision, String> holds) {
+        return nodes.stream()
+                .map(NodeConfig::name)
+                .<Row<?>>map(name -> Row.of(
+                        Tags.of("log_node", name),
+                        () -> supervisor
+                                        .supervision()
+                                        .filter(now -> holds.test(now, name))
+                                        .isPresent()
+                                ? 1
+                                : 0))
+                .toList();
     }
 
     private static double roundTripSeconds(LogVitals vitals, String region) {

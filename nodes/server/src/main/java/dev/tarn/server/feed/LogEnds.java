@@ -32,9 +32,9 @@ public final class LogEnds {
     private static final long PATIENCE_MS = 5_000;
 
     private final Resources resources;
-    private final Map<Integer, NodeConfig> logNodes;
-    private final List<List<NodeConfig>> byRegion;
     private final Multimap<NodeConfig, Watch> waiting = LinkedHashMultimap.create();
+    private Map<Integer, NodeConfig> logNodes = Map.of();
+    private List<List<NodeConfig>> byRegion = List.of();
     private int turn;
 
     /** All that was saved before the time lies below the offset. What lies there need not all be saved. */
@@ -45,8 +45,13 @@ public final class LogEnds {
     /** @param logNodes none for an existing Kafka, which proves nothing */
     public LogEnds(Resources resources, List<NodeConfig> logNodes) {
         this.resources = resources;
-        this.logNodes = Maps.uniqueIndex(logNodes, KafkaLayout::brokerId);
-        byRegion = List.copyOf(logNodes.stream()
+        use(logNodes);
+    }
+
+    /** For when the members have changed. */
+    public void use(List<NodeConfig> members) {
+        logNodes = Maps.uniqueIndex(members, KafkaLayout::brokerId);
+        byRegion = List.copyOf(members.stream()
                 .collect(Collectors.groupingBy(NodeConfig::region))
                 .values());
     }

@@ -3,13 +3,16 @@ package dev.tarn.server.work;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
+import dev.tarn.proto.Members;
 import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public final class ClockWitness {
     private static final long TOLERANCE_MS = 500;
 
     private final Loop loop;
+    private final Consumer<Members> logNodes;
     private final @Nullable IntFunction<CompletableFuture<ClockReport>> source;
     private ClockReport report = ClockReport.getDefaultInstance();
     private ClockReading reading = new ClockReading(0, 0);
@@ -34,23 +38,35 @@ public final class ClockWitness {
 
     /** @param source takes the number of failures so far. It is null if nobody keeps the log's time */
     public ClockWitness(Loop loop, @Nullable IntFunction<CompletableFuture<ClockReport>> source) {
+        this(loop, _ -> {}, source);
+    }
+
+    private ClockWitness(
+            Loop loop, Consumer<Members> logNodes, @Nullable IntFunction<CompletableFuture<ClockReport>> source) {
         this.loop = loop;
+        this.logNodes = logNodes;
         this.source = source;
     }
 
     /** It starts with the node {@code first}, which is random so that servers ask different ones. */
-    public static ClockWitness of(Loop loop, List<NodeConfig> logNodes, long first, Transport transport) {
-        if (logNodes.isEmpty()) {
+    public static ClockWitness of(Loop loop, LogNodes logNodes, long first, Transport transport) {
+        if (logNodes.get().isEmpty()) {
             return new ClockWitness(loop, null);
         }
         Call call =
                 Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
-        return new ClockWitness(loop, failures -> {
-            NodeConfig node = logNodes.get(Math.floorMod(first + failures, logNodes.size()));
+        return new ClockWitness(loop, logNodes::follow, failures -> {
+            List<NodeConfig> nodes = logNodes.get();
+            NodeConfig node = nodes.get(Math.floorMod(first + failures, nodes.size()));
             return transport
                     .call(node.guardAddress(), call, TIMEOUT_MS)
                     .thenApply(reply -> reply.getNodeReport().getClock());
         });
+    }
+
+    /** Asks these members' log nodes from now on. */
+    public void follow(Members recorded) {
+        logNodes.accept(recorded);
     }
 
     /** The latest that the log's time can be now, if it has been in no doubt for so long. */

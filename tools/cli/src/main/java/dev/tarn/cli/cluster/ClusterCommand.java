@@ -70,7 +70,8 @@ public final class ClusterCommand {
                         ErrorCode.CONFLICT,
                         "The cluster file " + difference.get() + ". If that is intended, confirm it (--confirm)");
             }
-            if (difference.isPresent()) {
+            // Addresses are recorded too, though files may differ in them.
+            if (!members.equals(admin.state().getMembers())) {
                 await(admin.submit(dev.tarn.proto.Command.newBuilder()
                         .setSetMembers(members)
                         .build()));
