@@ -73,7 +73,7 @@ if (($# == 0)); then test_everything; else test_classes "$@"; fi
 failed=$(count '(failure|error)')
 skipped=$(count skipped)
 passed=$(($(count testcase) - failed - skipped))
-known=$(cat /dev/null ./*/*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -c 'TestAbortedException: Known bug' || true)
+known=$(cat /dev/null ./*/*/target/{surefire,failsafe}-reports/TEST-*.xml | grep -c 'Known bug ' || true)
 ((passed + known > 0 && failed == 0)) || status=1
 ((status == 0 || failed > 0)) || echo "No test failed, but a linter or the build did, or no test ran: see above."
 if $json; then
