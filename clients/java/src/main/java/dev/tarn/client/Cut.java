@@ -22,8 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * @param time on the log's clock
  * @param offsets per partition
+ * @param lossesAccepted the dataset's then. A cut is refused once another loss has been accepted
  */
-public record Cut(long datasetId, Instant time, List<Long> offsets) {
+public record Cut(long datasetId, Instant time, List<Long> offsets, int lossesAccepted) {
     private static final String PREFIX = "cut1-";
     private static final BaseEncoding BASE64 = BaseEncoding.base64Url().omitPadding();
 
@@ -51,7 +52,8 @@ public record Cut(long datasetId, Instant time, List<Long> offsets) {
                             return new Cut(
                                     found.getId(),
                                     Instant.ofEpochMilli(times.get(times.size() / 2)),
-                                    marks.stream().map(Log.Saved::offset).toList());
+                                    marks.stream().map(Log.Saved::offset).toList(),
+                                    found.getLossesAccepted());
                         }));
     }
 
@@ -97,6 +99,7 @@ public record Cut(long datasetId, Instant time, List<Long> offsets) {
                 .setDatasetId(datasetId)
                 .setTimeMs(time.toEpochMilli())
                 .addAllOffsets(offsets)
+                .setLossesAccepted(lossesAccepted)
                 .build()
                 .toByteArray();
         return PREFIX + BASE64.encode(withChecksum(message));
@@ -111,7 +114,11 @@ public record Cut(long datasetId, Instant time, List<Long> offsets) {
                 throw new IllegalArgumentException("Wrong checksum");
             }
             StreamCut cut = StreamCut.parseFrom(message);
-            return new Cut(cut.getDatasetId(), Instant.ofEpochMilli(cut.getTimeMs()), cut.getOffsetsList());
+            return new Cut(
+                    cut.getDatasetId(),
+                    Instant.ofEpochMilli(cut.getTimeMs()),
+                    cut.getOffsetsList(),
+                    cut.getLossesAccepted());
         } catch (IllegalArgumentException | InvalidProtocolBufferException damaged) {
             throw new TarnException(
                     ErrorCode.INVALID, "The cut is damaged or cut short. Give the whole text of `tarn cut`", damaged);

@@ -62,13 +62,17 @@ public final class PartitionScan {
      * Throws if no replica gave all of it.
      *
      * @param region is preferred
-     * @param minPosition the rows show every write below this offset
+     * @param minPosition the rows show every write below this offset, unless the pages are from before a loss
      */
     public void run(String region, long minPosition, Pages pages) {
         List<Source> sources = survey();
+        // Those may hold the only copy of saved writes, and the log's offsets count another history.
+        boolean beforeLoss =
+                sources.stream().anyMatch(source -> source.standing().getBeforeLoss());
+        sources.removeIf(source -> source.standing().getBeforeLoss() != beforeLoss);
         long target = sources.stream()
                 .mapToLong(source -> source.standing().getPosition())
-                .reduce(minPosition, Math::max);
+                .reduce(beforeLoss ? 0 : minPosition, Math::max);
         sources.sort(Comparator.comparing((Source source) -> source.standing().getPosition() < target
                         && source.standing().getLagMs() > KEEPING_UP_MS)
                 .thenComparing(source -> !source.server().getRegion().equals(region)));

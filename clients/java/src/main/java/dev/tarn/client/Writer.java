@@ -226,14 +226,25 @@ final class Writer {
             CompletableFuture<Long> appended =
                     refusal == null ? append(request.way(), topic, writes, i) : CompletableFuture.failedFuture(refusal);
             CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
+            CompletableFuture<Long> counted = saved.thenApply(offset -> pastCuts(writes.dataset, partition, offset));
             CompletableFuture<?> done = session == null
-                    ? saved
-                    : saved.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
+                    ? counted
+                    : counted.thenCompose(offset -> join(session, writes.dataset, partition, offset + 1));
             failures.add(done.handle((unused, failure) -> failure == null ? null : TarnException.from(failure)));
         }
         return CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(all -> WriteResult.of(
                         failures.stream().map(CompletableFuture::join).toList()));
+    }
+
+    /** A log that has lost records gives their offsets out again, until its replicas have halted. */
+    private static long pastCuts(Dataset beforeSending, int partition, long offset) {
+        if (offset < States.reached(beforeSending, partition)) {
+            throw new TarnException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The log has lost records, and took the write below a version's cut, where it isn't read");
+        }
+        return offset;
     }
 
     private final class Call implements WriteQueue.Batch {

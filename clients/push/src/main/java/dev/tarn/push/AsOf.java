@@ -52,8 +52,11 @@ public final class AsOf {
                         "The cut was taken from another dataset than "
                                 + dataset.getSpec().getName() + ", or from a deleted one of that name");
             }
-            return CompletableFuture.completedFuture(
-                    at(cut.time()).setTaken(true).addAllCut(cut.offsets()).build());
+            return CompletableFuture.completedFuture(at(cut.time())
+                    .setTaken(true)
+                    .setLossesAccepted(cut.lossesAccepted())
+                    .addAllCut(cut.offsets())
+                    .build());
         });
     }
 

@@ -17,14 +17,19 @@ public final class StreamMarks {
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
     public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {
+        byte[] heartbeat = heartbeat(dataset);
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, heartbeat))
+                .toList();
+    }
+
+    /** A record that changes nothing, and expires nothing. */
+    public static byte[] heartbeat(Dataset dataset) {
         StreamRecord.Builder mark = StreamRecord.newBuilder().setFormat(1).setHeartbeat(true);
         if (States.limitsExpiry(dataset)) {
             mark.setExpiry(ExpiryLimit.getDefaultInstance());
         }
-        byte[] heartbeat = mark.build().toByteArray();
-        return IntStream.range(0, partitions)
-                .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, heartbeat))
-                .toList();
+        return mark.build().toByteArray();
     }
 
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> marks) {

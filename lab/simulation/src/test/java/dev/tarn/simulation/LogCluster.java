@@ -30,6 +30,7 @@ final class LogCluster {
     private final RandomGenerator random;
     private final Truth truth;
     private final StreamAudit streams;
+    private final MemoryLog records;
     private final MemoryConnection memory;
     private final List<Outage> outages = new ArrayList<>();
     private final List<Runnable> waiting = new ArrayList<>();
@@ -58,7 +59,8 @@ final class LogCluster {
                 task.run();
             }
         };
-        memory = new MemoryLog(immediate).connect();
+        records = new MemoryLog(immediate);
+        memory = records.connect();
     }
 
     LogLink connect(SimProcess process) {
@@ -126,5 +128,10 @@ final class LogCluster {
             }
         }
         step.run();
+    }
+
+    /** Of partition 0. It is outside the promises, and so in no random schedule. */
+    void truncate(Topic topic, long end) {
+        records.truncate(topic, 0, end);
     }
 }

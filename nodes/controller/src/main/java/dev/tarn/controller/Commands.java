@@ -23,13 +23,15 @@ final class Commands {
 
     private final Loop loop;
     private final Cuts cuts;
+    private final Padding padding;
     private final ControlLog log;
     private final LogAdmin admin;
     private int running;
 
-    Commands(Loop loop, Cuts cuts, ControlLog log, LogAdmin admin) {
+    Commands(Loop loop, Cuts cuts, Padding padding, ControlLog log, LogAdmin admin) {
         this.loop = loop;
         this.cuts = cuts;
+        this.padding = padding;
         this.log = log;
         this.admin = admin;
     }
@@ -49,6 +51,7 @@ final class Commands {
         return switch (command.getActionCase()) {
             case CREATE_DATASET -> prepared(() -> create(command));
             case BEGIN_PUSH -> prepared(() -> beginPush(command));
+            case ACCEPT_LOSS -> acceptLoss(command);
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
                 command.getDatasetId() == 0 ? log.catchUp().thenCompose(_ -> delete(command)) : delete(command);
@@ -74,6 +77,16 @@ final class Commands {
                     }
                     return offset;
                 }));
+    }
+
+    /** The stream is padded first, while the halted replicas still keep writes out. */
+    private CompletableFuture<Long> acceptLoss(Command command) {
+        return log.catchUp()
+                .thenCompose(_ -> {
+                    rehearse(command);
+                    return padding.padStream(log.state(), dataset(command));
+                })
+                .thenComposeAsync(_ -> append(command), loop);
     }
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */
@@ -156,6 +169,11 @@ final class Commands {
         BeginPush begin = asked.getBeginPush();
         if (States.push(dataset, begin.getPushId()).isPresent()) {
             return CompletableFuture.completedFuture(asked);
+        }
+        if (States.lossReported(log.state(), dataset.getId())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "Dataset " + asked.getDataset() + " takes no pushes: its log has lost records. See `tarn status`");
         }
         // Finding the cut may already make the push's topic.
         States.checkNewId(log.state(), begin.getPushId());

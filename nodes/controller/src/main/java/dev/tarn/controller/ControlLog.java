@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the control log into a {@link StateFeed}, and appends to it. It is opening, loading, following or stopped.
- * It doesn't get as far as following while the log is lost or is another one, and stops if it comes to that later.
+ * It doesn't get as far as following while the log is lost or is another one, and stops if it comes to that later. If
+ * the log has only lost its end, it keeps its state and waits for a {@link Resumption}.
  * Everything here runs on the loop.
  */
 final class ControlLog {
@@ -51,6 +52,7 @@ final class ControlLog {
     private final Log log;
     private final LogAdmin admin;
     private final Founding founding;
+    private final Resumption resumption;
     private final StateFeed feed;
     private final CompletableFuture<String> refusal;
     private final TreeMap<Long, TarnException> rejections = new TreeMap<>();
@@ -68,6 +70,9 @@ final class ControlLog {
     private long latestSnapshot;
     private int refusedOpens;
     private boolean membersChecked;
+    /** The state is from records that the log no longer holds, so none is folded into it. */
+    private boolean pastTheLog;
+
     private volatile @Nullable String lost;
     private volatile boolean loaded;
     private volatile boolean stopped;
@@ -77,6 +82,7 @@ final class ControlLog {
         this.log = log;
         this.admin = admin;
         this.founding = founding;
+        this.resumption = new Resumption(loop, log, founding.witnesses());
         this.refusal = founding.refusal();
         this.feed = new StateFeed(loop, ControlFold.EMPTY);
     }
@@ -113,6 +119,11 @@ final class ControlLog {
         return founding.adopt(topic).whenCompleteAsync((_, _) -> {}, loop);
     }
 
+    /** Lets the log go on from a state that it has lost, if it turns out to have lost one. */
+    void allowResumption() {
+        resumption.allow();
+    }
+
     void start() {
         open();
         watch(0);
@@ -140,6 +151,9 @@ final class ControlLog {
                         reason -> {
                             reason.ifPresent(this::stopAsLost);
                             if (!stopped) {
+                                if (lost != null && cursor != null) {
+                                    resumption.resumeIfAllowed(topic, state());
+                                }
                                 loop.schedule(SILENT_MS, () -> watch(offset));
                             }
                         },
@@ -151,11 +165,22 @@ final class ControlLog {
         stop();
     }
 
+    private void lostItsEnd(String reason) {
+        setLost(reason);
+        pastTheLog = true;
+        loaded = false;
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
+            loop.schedule(RETRY_MS, this::open);
+        }
+    }
+
     private void setLost(String reason) {
         if (lost == null) {
             LOG.error(
-                    "{}. This controller changes nothing. Servers keep their data and serve it; see \"The log is lost\""
-                            + " in the runbook",
+                    "{}. This controller changes nothing. Servers keep their data and serve it. If the log has only lost"
+                            + " its end, see `tarn log override`; otherwise \"The log is lost\" in the runbook",
                     reason);
         }
         lost = reason;
@@ -172,10 +197,17 @@ final class ControlLog {
     /** Completes on the loop with the state's offset after the record, or fails with the fold's rejection. */
     CompletableFuture<Long> append(ControlRecord record) {
         long sentMs = loop.nowMs();
+        long read = state().getNextOffset();
         return log.append(topic, 0, record.toByteArray())
                 .thenComposeAsync(
-                        offset -> feed.await(state -> state.getNextOffset() > offset, FOLD_TIMEOUT_MS)
-                                .handle((state, timeout) -> outcome(offset, sentMs, timeout == null)),
+                        offset -> {
+                            if (offset < read && !pastTheLog) {
+                                lostItsEnd("The control log took a record at offset " + offset
+                                        + ", though it was read up to " + read);
+                            }
+                            return feed.await(state -> state.getNextOffset() > offset, FOLD_TIMEOUT_MS)
+                                    .handle((state, timeout) -> outcome(offset, sentMs, timeout == null));
+                        },
                         loop)
                 .whenCompleteAsync((offset, failure) -> {}, loop);
     }
@@ -213,7 +245,7 @@ final class ControlLog {
     }
 
     private long outcome(long offset, long sentMs, boolean folded) {
-        if (!folded || offset < outcomesKnownFrom) {
+        if (!folded || lost != null || offset < outcomesKnownFrom) {
             throw new TarnException(
                     ErrorCode.OUTCOME_UNKNOWN, "The controller couldn't read back the change that it saved");
         }
@@ -238,7 +270,8 @@ final class ControlLog {
         refusedOpens = 0;
         endAtOpen = end;
         beforeSnapshot.clear();
-        Log.Cursor opened = log.open(topic, 0, Math.max(start, state().getNextOffset()), LogRecord.NO_EPOCH);
+        Log.Cursor opened =
+                log.open(topic, 0, pastTheLog ? start : Math.max(start, state().getNextOffset()), LogRecord.NO_EPOCH);
         cursor = opened;
         loaded = start <= state().getNextOffset() && isTheClusters();
         readOn(opened);
@@ -247,7 +280,7 @@ final class ControlLog {
     /** Whether the state has reached the log's end, and fits both this controller's past and its file. */
     private boolean isTheClusters() {
         ClusterState state = state();
-        if (state.getNextOffset() < endAtOpen) {
+        if (pastTheLog || state.getNextOffset() < endAtOpen) {
             return false;
         }
         Optional<String> mismatch = founding.mismatch(topic, state);
@@ -271,7 +304,7 @@ final class ControlLog {
         from.next()
                 .thenAcceptAsync(
                         records -> {
-                            if (!stopped) {
+                            if (from.equals(cursor)) {
                                 records.forEach(record -> take(record.offset(), parse(record)));
                                 loaded = beforeSnapshot.isEmpty() && isTheClusters();
                                 readOn(from);
@@ -281,14 +314,16 @@ final class ControlLog {
                 .exceptionallyAsync(
                         failure -> {
                             from.close();
-                            return failed(failure);
+                            return from.equals(cursor) ? failed(failure) : null;
                         },
                         loop);
     }
 
     private @Nullable Void failed(Throwable failure) {
         TarnException cause = TarnException.from(failure);
-        if (cause.code() == ErrorCode.CORRUPT) {
+        if (cause.code() == ErrorCode.CORRUPT && cursor != null && States.upgraded(state())) {
+            lostItsEnd(cause.getMessage());
+        } else if (cause.code() == ErrorCode.CORRUPT) {
             stopAsLost(cause.getMessage());
         } else if (cause.code() == ErrorCode.NEWER_FORMAT) {
             LOG.error("This controller has stopped, because it can't follow the control log: {}", cause.getMessage());
@@ -318,6 +353,16 @@ final class ControlLog {
     }
 
     private void take(long offset, ControlRecord record) {
+        Optional<ClusterState> resumed = resumption.take(offset, record, state());
+        if (resumed.isPresent()) {
+            pastTheLog = false;
+            beforeSnapshot.clear();
+            restore(resumed.get());
+            return;
+        }
+        if (pastTheLog) {
+            return;
+        }
         if (offset <= state().getNextOffset()) {
             fold(offset, record);
             return;

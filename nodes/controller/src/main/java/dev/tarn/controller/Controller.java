@@ -95,7 +95,8 @@ public final class Controller implements CallHandler, AutoCloseable {
                 admin,
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
-        commands = new Commands(loop, new Cuts(cluster, environment, log), log, admin);
+        commands = new Commands(
+                loop, new Cuts(cluster, environment, log), new Padding(loop, environment.log()), log, admin);
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
         standby = new Standby(node, rank, loop, log);
         lastTickMs = loop.nowMs();
@@ -156,6 +157,11 @@ public final class Controller implements CallHandler, AutoCloseable {
     public CompletableFuture<Reply> handle(Call call) {
         if (call.hasDescribeNode()) {
             return CompletableFuture.completedFuture(describe());
+        }
+        if (call.hasOverrideGuard()) {
+            loop.execute(log::allowResumption);
+            return CompletableFuture.completedFuture(
+                    Reply.newBuilder().setDone(Nothing.getDefaultInstance()).build());
         }
         Optional<String> lost = logLost();
         if (lost.isPresent()) {

@@ -78,10 +78,19 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
         return admin.topics()
                 .thenCompose(topics -> topics.stream().anyMatch(topic -> topic.kind() != Topic.Kind.CONTROL)
                         ? completedFuture(Optional.of("the topics of its datasets are there"))
-                        : witnesses
-                                .serverWithState()
-                                .get()
-                                .thenApply(server -> server.map(name -> "server " + name + " holds a state from it")));
+                        : witnesses.ask().thenApply(Founding::sign));
+    }
+
+    static Optional<String> sign(Witnesses.Survey servers) {
+        if (servers.holders().isEmpty() && !servers.conclusive()) {
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "There is none yet. It is founded once half of the servers in most regions say that they know of no"
+                            + " earlier one");
+        }
+        return servers.holders().stream()
+                .findFirst()
+                .map(holder -> "server " + holder.server().name() + " holds a state from it");
     }
 
     /** Why a state that was read to the topic's end is not the cluster's, if it isn't. */
@@ -89,6 +98,9 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
         LogPosition lastSeen = witnesses.lastSeen();
         if (States.upgraded(state) && state.getLogId() != topic.identity()) {
             return Optional.of("The control log's records were copied from another topic");
+        }
+        if (state.getRewound()) {
+            return Optional.of("The control log has lost its end");
         }
         Optional<String> conflict = Lineage.conflict(state, lastSeen);
         if (conflict.isEmpty() && state.getNextOffset() < lastSeen.getNextOffset()) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Sums up the servers' reports into what the region can serve. */
@@ -90,7 +91,17 @@ final class Progress {
             }
             // A halted replica still answers, but clients should prefer any region that moves on.
             behind |= live.stream().noneMatch(replica -> replica.getServing() && !replica.getHalted());
-            lost |= live.stream().anyMatch(ReplicaReport::getLogLost);
+            OptionalLong held = live.stream()
+                    .filter(ReplicaReport::getLogLost)
+                    .mapToLong(ReplicaReport::getPosition)
+                    .max();
+            if (held.isPresent()) {
+                lost = true;
+                progress.addLostPositionsBuilder()
+                        .setDatasetId(dataset.getId())
+                        .setPartition(partition)
+                        .setPosition(held.getAsLong());
+            }
             Shortages.add(dataset, live, progress);
         }
         if (behind) {

@@ -199,7 +199,7 @@ final class FakeCluster implements Transport {
                         config.node(name),
                         environment,
                         RebuildBudget.DEFAULT,
-                        new Witnesses(lastSeen, Witnesses.NONE.serverWithState())));
+                        Witnesses.of(lastSeen, config, this)));
     }
 
     void pauseRegion(String region) {
@@ -250,8 +250,11 @@ final class FakeCluster implements Transport {
         loop.schedule(
                 timeoutMs, () -> result.completeExceptionally(new TarnException(ErrorCode.UNAVAILABLE, "No answer")));
         loop.schedule(1, () -> {
-            if (controllers.containsKey(name) && !paused.contains(name)) {
-                controllers.get(name).handle(call).thenAccept(result::complete).exceptionally(failure -> {
+            if (!paused.contains(name) && (controllers.containsKey(name) || servers.containsKey(name))) {
+                CompletableFuture<Reply> reply = servers.containsKey(name)
+                        ? servers.get(name).follower.answer(call.getSyncState())
+                        : controllers.get(name).handle(call);
+                reply.thenAccept(result::complete).exceptionally(failure -> {
                     result.completeExceptionally(TarnException.from(failure));
                     return null;
                 });

@@ -45,8 +45,8 @@ class WitnessesTest {
             }
         };
         return Witnesses.of(LogPosition.getDefaultInstance(), cluster, servers)
-                .serverWithState()
-                .get()
+                .ask()
+                .thenApply(Founding::sign)
                 .join();
     }
 
@@ -55,6 +55,6 @@ class WitnessesTest {
         assertThatThrownBy(() -> serverWithState(Map.of())).hasMessageContaining("half of the servers");
         assertThatThrownBy(() -> serverWithState(Map.of("east", 0L))).hasMessageContaining("half of the servers");
         assertThat(serverWithState(Map.of("east", 0L, "west", 0L))).isEmpty();
-        assertThat(serverWithState(Map.of("west", 7L))).contains("west");
+        assertThat(serverWithState(Map.of("west", 7L))).contains("server west holds a state from it");
     }
 }

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real servers, one in each region, whose disks are small, full, damaged or mixed up. */
 @Tag("long")
@@ -268,7 +269,7 @@ class ServerDiskIT {
     }
 
     @Test
-    void aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted() throws IOException {
+    void aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted(@TempDir Path dir) throws IOException {
         Dataset dataset = create("lossy", 1);
         push("lossy", "pushed");
         client.raw("lossy").put(key(0), bytes("streamed"));
@@ -283,6 +284,17 @@ class ServerDiskIT {
         assertThat(cluster.run("verify", "lossy").exitCode()).isOne();
         assertThat(cluster.run("dataset", "accept-loss", "lossy").stderr()).contains("--confirm");
         assertThat(note).exists();
+
+        soon().until(() -> troubles().stream()
+                        .filter(trouble -> trouble.path("halted").asBoolean())
+                        .count()
+                == 3);
+        // Its heartbeat takes the log's end past the halted replicas.
+        cluster.tarn("cut", "lossy");
+        CommandResult export =
+                cluster.run("export", "lossy", dir.resolve("lossy.jsonl").toString());
+        assertThat(export.stdout()).as(export.stderr()).contains("Saved " + KEYS + " rows");
+        assertThat(export.stderr()).contains("as they were before the log lost records");
 
         cluster.tarn("dataset", "accept-loss", "lossy", "--confirm");
         soon().until(() -> writeKeys("lossy", 1, 1).saved());

@@ -33,12 +33,15 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Servers as witnesses against a log disk that was rolled back, with two log nodes a region. The last case loses writes. */
+/** Servers as witnesses against a log disk that was rolled back, with two log nodes a region. The last cases lose writes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("long")
 class WitnessIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final int KEYS_AT_ONCE = 200;
 
     private static TestCluster cluster;
     private static int written;
@@ -132,6 +135,27 @@ class WitnessIT {
         assertThat(holds("kept", lastKey)).isTrue();
     }
 
+    @Test
+    @Order(4)
+    void theLostWritesCanBeExportedAndThenWritesGoOn(@TempDir Path dir) throws IOException {
+        eventually(() -> assertThat(cluster.local().nodes(node -> node.role() == Role.CONTROLLER))
+                .allMatch(LocalNode::isReady));
+        eventually(() -> assertThat(cluster.run("status").stdout()).contains("The log has lost records"));
+        Path file = dir.resolve("saved.jsonl");
+        eventually(() -> {
+            Files.deleteIfExists(file);
+            assertThat(cluster.tarn("export", "saved", file.toString())
+                            .path("rows")
+                            .asInt())
+                    .isEqualTo(written);
+        });
+        cluster.tarn("dataset", "accept-loss", "saved", "--confirm");
+        written -= KEYS_AT_ONCE;
+        writeMore();
+        assertAllReadable("west");
+        eventually(() -> cluster.tarn("verify", "saved"));
+    }
+
     /** Leaves east's and west's log nodes running, on disks that look as if central had simply been lost. */
     private static void rollEastBackWithCentralAsItsOnlyWitness() throws Exception {
         cluster.local().kill(logs("west"));
@@ -198,7 +222,7 @@ class WitnessIT {
     }
 
     private static void writeMore() {
-        List<Write> writes = IntStream.range(written, written + 200)
+        List<Write> writes = IntStream.range(written, written + KEYS_AT_ONCE)
                 .mapToObj(i -> Write.put(key(i), key(i)))
                 .toList();
         eventually(() -> {

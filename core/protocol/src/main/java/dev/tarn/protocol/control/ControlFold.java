@@ -67,6 +67,7 @@ public final class ControlFold {
                         raise(next, record.getFormat());
                     }
                 }
+                case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());
                 case RAISE_FORMAT -> raise(next, record.getFormat());
                 case SNAPSHOT, SNAPSHOT_PART, CHANGE_NOT_SET -> {}
             }
@@ -99,6 +100,14 @@ public final class ControlFold {
 
     public static ControlRecord record(Found found, int format) {
         return ControlRecord.newBuilder().setFormat(format).setFound(found).build();
+    }
+
+    /** Fills an offset that the log has lost, before it goes on from this state. */
+    public static ControlRecord padding(ClusterState lost) {
+        return ControlRecord.newBuilder()
+                .setFormat(FORMAT)
+                .setPadding(lost.getResumedOffset())
+                .build();
     }
 
     private static void raise(ClusterState.Builder state, int format) {

@@ -20,6 +20,7 @@ public final class Lineage {
     public static LogPosition position(ClusterStateOrBuilder state) {
         LogPosition.Builder position = LogPosition.newBuilder()
                 .setKnownFormat(ControlFold.FORMAT)
+                .setResumedOffset(state.getResumedOffset())
                 .setLogId(state.getLogId())
                 .setFoundedOffset(state.getFoundedOffset())
                 .setNextOffset(state.getNextOffset());
@@ -35,6 +36,9 @@ public final class Lineage {
             return Optional.of(
                     "they come from different logs, " + name(state.getLogId()) + " and " + name(other.getLogId()));
         }
+        if (resumedPast(position(state), other) || resumedPast(other, position(state))) {
+            return Optional.empty();
+        }
         Claim theirs = other.getLastClaim();
         if (other.hasLastClaim() && theirs.getOffset() >= state.getNextOffset()) {
             return Optional.empty();
@@ -45,6 +49,11 @@ public final class Lineage {
                 .filter(ours -> !ours.equals(theirs))
                 .map(ours -> "they differ from offset " + Math.max(ours.getOffset(), theirs.getOffset())
                         + " or earlier, so log " + name(state.getLogId()) + " has lost records");
+    }
+
+    /** An operator has had the log go on from the furthest state at hand. That replaces every earlier one. */
+    private static boolean resumedPast(LogPosition later, LogPosition earlier) {
+        return later.getResumedOffset() > Math.max(earlier.getResumedOffset(), earlier.getNextOffset());
     }
 
     /** Whether one is from before the other's log got its identity. */

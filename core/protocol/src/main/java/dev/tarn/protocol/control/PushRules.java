@@ -39,6 +39,11 @@ final class PushRules {
             throw Rejections.conflict("Dataset " + dataset.getSpec().getName() + " has " + MOST_RUNNING
                     + " pushes that are running or held. Wait, or end some with `tarn abort`");
         }
+        if (States.inFormat(state, 3) && begin.getTaken() && begin.getLossesAccepted() != dataset.getLossesAccepted()) {
+            throw Rejections.conflict(
+                    "The cut was taken before a loss of the dataset's log was accepted, or by a client"
+                            + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
+        }
         long asOfMs = asOfMs(dataset, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");

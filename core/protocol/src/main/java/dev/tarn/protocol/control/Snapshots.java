@@ -4,8 +4,12 @@ import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.SnapshotPart;
+import dev.tarn.proto.StateUpdate;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
+import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,8 +40,18 @@ public final class Snapshots {
         if (!States.upgraded(state)) {
             return List.of(ControlFold.NO_CHANGE.toBuilder().setSnapshot(state).build());
         }
+        return parts(state, false);
+    }
+
+    /** The same for a state that the log has lost, and is to go on from. */
+    public static List<ControlRecord> resumption(ClusterState lost) {
+        return parts(lost, true);
+    }
+
+    private static List<ControlRecord> parts(ClusterState state, boolean resumes) {
         ByteString whole = encode(state);
         SnapshotPart.Builder part = SnapshotPart.newBuilder()
+                .setResumes(resumes)
                 .setNextOffset(state.getNextOffset())
                 .setChecksum(KeyHash.of(whole.toByteArray()))
                 .setCount(IntMath.divide(whole.size(), PART_BYTES, RoundingMode.CEILING));
@@ -45,7 +59,7 @@ public final class Snapshots {
         for (int from = 0; from < whole.size(); from += PART_BYTES) {
             part.setIndex(records.size()).setBytes(whole.substring(from, Math.min(whole.size(), from + PART_BYTES)));
             records.add(ControlRecord.newBuilder()
-                    .setFormat(States.format(state))
+                    .setFormat(resumes ? ControlFold.FORMAT : States.format(state))
                     .setSnapshotPart(part)
                     .build());
         }
@@ -55,7 +69,7 @@ public final class Snapshots {
     /** If the record ends a snapshot, that state's next offset. */
     public static OptionalLong endedBy(ControlRecord record) {
         SnapshotPart part = record.getSnapshotPart();
-        if (record.hasSnapshotPart() && part.getIndex() == part.getCount() - 1) {
+        if (record.hasSnapshotPart() && !part.getResumes() && part.getIndex() == part.getCount() - 1) {
             return OptionalLong.of(part.getNextOffset());
         }
         return record.hasSnapshot() ? OptionalLong.of(record.getSnapshot().getNextOffset()) : OptionalLong.empty();
@@ -92,6 +106,20 @@ public final class Snapshots {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteString();
+    }
+
+    /** The state that a caller without one has after this answer. */
+    public static ClusterState stateAfter(StateUpdate update) {
+        try {
+            ClusterState state = decode(update.getSnapshot());
+            for (OffsetRecord record : update.getRecordsList()) {
+                state = ControlFold.apply(state, record.getOffset(), ControlRecord.parseFrom(record.getRecord()))
+                        .state();
+            }
+            return state;
+        } catch (IOException e) {
+            throw new TarnException(ErrorCode.CORRUPT, "The control state arrived malformed", e);
+        }
     }
 
     static ClusterState decode(ByteString snapshot) throws IOException {

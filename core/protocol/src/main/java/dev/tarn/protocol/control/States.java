@@ -241,6 +241,24 @@ public final class States {
         return push.getStage() == Push.Stage.WRITING || push.getStage() == Push.Stage.SEALED;
     }
 
+    /** The stream has reached this in the partition, by the cuts of versions and running pushes. */
+    public static long reached(DatasetOrBuilder dataset, int partition) {
+        long position = newestVersion(dataset).getMinPosition(partition);
+        for (Push push : dataset.getPushesList()) {
+            if (running(push)) {
+                position = Math.max(position, minPosition(push).get(partition));
+            }
+        }
+        return position;
+    }
+
+    /** Whether a live region has a replica of the dataset that has halted over records that the log has lost. */
+    public static boolean lossReported(ClusterStateOrBuilder state, long datasetId) {
+        return state.getRegionsMap().entrySet().stream()
+                .anyMatch(region -> alive(state, region.getKey())
+                        && region.getValue().getProgress().getLostDatasetsList().contains(datasetId));
+    }
+
     /** Per partition: the stream position that a replica needs to serve the push. */
     public static List<Long> minPosition(Push push) {
         return push.getMinPositionCount() > 0 ? push.getMinPositionList() : push.getCutList();

@@ -49,8 +49,14 @@ public final class FeedServer {
         }
         HostedReplica replica = require(fetch.getDatasetId(), fetch.getPartition());
         long from = checkOffset(fetch.getFrom());
+        // An earlier release doesn't say.
+        boolean sameHistory = fetch.hasLossesAccepted()
+                ? fetch.getLossesAccepted() == replica.lossesAccepted()
+                : !replica.predatesLoss();
         if (fetch.getProbe()) {
-            StreamFeed.Builder feed = standing(replica, arrivedMs);
+            StreamFeed.Builder feed = sameHistory
+                    ? standing(replica, arrivedMs)
+                    : StreamFeed.newBuilder().setIncomplete(true);
             replica.bases()
                     .whole()
                     .forEach(base -> feed.addWholeBases(base.push().getId()));
@@ -61,6 +67,9 @@ public final class FeedServer {
         }
         if (fetch.getFormat() != FeedChunk.FORMAT) {
             throw lacks("the stream in the caller's format");
+        }
+        if (!sameHistory) {
+            throw lacks("the stream as it is after the same accepted losses");
         }
         if (fetch.getRebuild()) {
             return copy(

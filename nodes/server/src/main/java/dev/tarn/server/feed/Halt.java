@@ -11,8 +11,13 @@ import dev.tarn.proto.Dataset;
  * @param refuses whether it answers no reads, since it may have gone past the lost records without them
  */
 record Halt(String cause, int loss, boolean refuses) {
-    static Halt logLost(Dataset dataset, String how) {
-        return new Halt("The log has lost records: " + how, dataset.getLossesAccepted() + 1, false);
+    /** A store from before an accepted loss has met that loss, and needs no second acceptance. */
+    static Halt logLost(HostedReplica replica, String how) {
+        return logLost(replica.lossesAccepted(), how);
+    }
+
+    static Halt logLost(int lossesBefore, String how) {
+        return new Halt("The log has lost records: " + how, lossesBefore + 1, false);
     }
 
     static Halt witnessed(Survey.Answer witness, boolean refuses) {

@@ -48,6 +48,7 @@ final class HostedReplica {
     /** Set by the job that opens the store, so that it gets closed even if the replica is closed meanwhile. */
     private volatile @Nullable StreamStore store;
 
+    private volatile int lossesAccepted;
     private @Nullable RecordScreen screen;
     private List<Object> lastNews = List.of();
 
@@ -70,6 +71,7 @@ final class HostedReplica {
             }
             store = StreamStore.open(
                     host.disk().claimStream(id), host.resources().sizes().segment());
+            lossesAccepted = host.disk().lossesAccepted(id);
             return noted;
         };
         life.when(
@@ -130,7 +132,8 @@ final class HostedReplica {
             HostedStream stream = open;
             if (stream != null) {
                 if (latest.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
-                    halt(Halt.logLost(latest, latest.getLogFault().getMessage()));
+                    halt(Halt.logLost(
+                            latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
                 bases.update(latest);
                 stream.trim(this);
@@ -250,6 +253,20 @@ final class HostedReplica {
     /** Whether it has none of a stream that exists, and so couldn't tell an absent key from one that it lacks. */
     boolean blank() {
         return position() == 0 && dataset.getStreamed();
+    }
+
+    /** The dataset's, when its store was last known to match the log. An embedded reader starts afresh at each. */
+    int lossesAccepted() {
+        return host.embedded() ? dataset.getLossesAccepted() : lossesAccepted;
+    }
+
+    /** Whether its store may hold records that have been given up. See {@link LossCheck}. */
+    boolean predatesLoss() {
+        return lossesAccepted() < dataset.getLossesAccepted();
+    }
+
+    void matchesLogAfter(int losses) {
+        lossesAccepted = losses;
     }
 
     void caughtUpWithoutLog() {

@@ -121,7 +121,7 @@ final class LogReader {
                 offset -> {
                     if (offset < held) {
                         replica.halt(Halt.logLost(
-                                replica.dataset(),
+                                replica,
                                 "it took a new record at offset " + offset
                                         + ", though this replica has applied it up to " + held));
                         return;
@@ -214,7 +214,7 @@ final class LogReader {
 
     private void logFailed(String what, TarnException failure) {
         if (failure.code() == ErrorCode.CORRUPT) {
-            replica.halt(Halt.logLost(replica.dataset(), failure.getMessage()));
+            replica.halt(Halt.logLost(replica, failure.getMessage()));
         } else {
             replica.warn(what, failure.getMessage());
         }

@@ -2,7 +2,6 @@ package dev.tarn.server.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.LostRecords;
 import dev.tarn.protocol.control.States;
 import dev.tarn.server.feed.Survey.Answer;
@@ -29,13 +28,7 @@ record LossWitnesses(HostedReplica replica, Survey survey) {
 
     /** Whether the control state tells of a loss in some partition of the dataset, so that it is worth asking. */
     boolean reported() {
-        ClusterState state = replica.host().state().get();
-        return state.getRegionsMap().entrySet().stream()
-                .anyMatch(region -> States.alive(state, region.getKey())
-                        && region.getValue()
-                                .getProgress()
-                                .getLostDatasetsList()
-                                .contains(replica.id().datasetId()));
+        return States.lossReported(replica.host().state().get(), replica.id().datasetId());
     }
 
     /** The halt that is due, if a peer knows of a loss that nobody has accepted. */

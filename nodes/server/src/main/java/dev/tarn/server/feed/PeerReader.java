@@ -84,6 +84,7 @@ final class PeerReader {
                         .setPartition(replica.id().partition())
                         .setFormat(FeedChunk.FORMAT)
                         .setFrom(replica.position())
+                        .setLossesAccepted(replica.lossesAccepted())
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
                         .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
                         .setEmbedded(host.embedded())
@@ -151,8 +152,8 @@ final class PeerReader {
             activity.after(RETRY_MS, this::next);
         } else if (failure.code() == ErrorCode.CONFLICT && leader) {
             // A fresh peer has what the log has now, so it is this replica's records that the log has lost.
-            replica.halt(Halt.logLost(
-                    replica.dataset(), address() + " follows it, and has another history. " + failure.getMessage()));
+            replica.halt(
+                    Halt.logLost(replica, address() + " follows it, and has another history. " + failure.getMessage()));
         } else {
             replica.troubles().note("can't take the feed of " + address(), failure.getMessage());
             onEnd.accept(Ending.FAILED);

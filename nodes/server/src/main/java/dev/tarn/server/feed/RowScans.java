@@ -81,6 +81,7 @@ final class RowScans {
         HeldVersion version = replica.view().version(number);
         StreamState stream = replica.stream().state();
         if (version == null
+                || (replica.predatesLoss() && replica.host().logLost().get().isEmpty() && !replica.halted())
                 || !stream.complete()
                 || stream.trim() > version.cut()
                 || replica.position() < version.minPosition()) {
@@ -104,6 +105,8 @@ final class RowScans {
         return RowPage.newBuilder()
                 .setPosition(replica.position())
                 .setLagMs(replica.lagMs())
+                .setBeforeLoss(
+                        replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost() && !halt.refuses())
                 .setSchemas(replica.dataset().getSchemasCount());
     }
 

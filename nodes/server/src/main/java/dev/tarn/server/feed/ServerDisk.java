@@ -47,6 +47,7 @@ public final class ServerDisk implements AutoCloseable {
     private static final Pattern BASE_DIR = Pattern.compile("base-([0-9a-f]{16})");
     private static final Pattern SPARE_DIR = Pattern.compile("spare-([0-9a-f]{16})");
     private static final String ORIGIN = "origin.";
+    private static final Pattern LOSSES_FILE = Pattern.compile("losses-([0-9]{1,9})");
     private static final Pattern HALT_FILE = Pattern.compile("(halted|refusing)-[1-9][0-9]{0,8}");
 
     /** By real path. A second descriptor of a lock's file would drop this process's lock as it is closed. */
@@ -273,6 +274,29 @@ public final class ServerDisk implements AutoCloseable {
             return Optional.empty();
         } catch (IOException e) {
             throw failure("use", replicaDir(id), e);
+        }
+    }
+
+    /** Notes in a stream store that it matches the log as that is after so many accepted losses. */
+    void noteLossesAccepted(ReplicaId id, int losses) {
+        Path file = streamDir(id).resolve("losses-" + losses);
+        try {
+            Files.write(file, new byte[0]);
+        } catch (IOException e) {
+            throw failure("write", file, e);
+        }
+    }
+
+    int lossesAccepted(ReplicaId id) {
+        try {
+            return children(streamDir(id)).stream()
+                    .map(file -> LOSSES_FILE.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .mapToInt(name -> Integer.parseInt(name.group(1)))
+                    .max()
+                    .orElse(0);
+        } catch (IOException e) {
+            throw failure("list", streamDir(id), e);
         }
     }
 

@@ -32,7 +32,7 @@ record SourceRule(HostedReplica replica, Survey survey) {
     private static final Optional<Source> LOG = Optional.of(new Source.TheLog());
 
     SourceRule(HostedReplica replica) {
-        this(replica, new Survey(replica.host(), replica.id()));
+        this(replica, new Survey(replica));
     }
 
     /** Empty if the replica should stay as it is. */

@@ -31,6 +31,10 @@ final class StreamPuller {
     }
 
     private void review(SourceRule rule) {
+        if (replica.predatesLoss()) {
+            checkAgainstLog();
+            return;
+        }
         ReplicaState state = replica.state();
         if (asking != null
                 || state instanceof Copying
@@ -42,6 +46,20 @@ final class StreamPuller {
             enter(new Choosing());
         }
         ask(rule.forStream(), choice -> choice.ifPresent(source -> take(source, rule)));
+    }
+
+    private void checkAgainstLog() {
+        if (asking != null && replica.state() instanceof Choosing) {
+            return;
+        }
+        enter(new Choosing());
+        ask(new LossCheck(replica).run(), matches -> {
+            if (matches) {
+                review(new SourceRule(replica));
+            } else {
+                replica.halt(Halt.logLost(replica, "this replica was away when that was accepted"));
+            }
+        });
     }
 
     private void take(Source source, SourceRule rule) {

@@ -194,7 +194,7 @@ final class StreamWriter {
     }
 
     /** Two logs that have parted differ in this for every later record, since it covers the append time. */
-    private static int fingerprint(LogRecord record) {
+    static int fingerprint(LogRecord record) {
         int checksum = Crc.of(record.value(), 0, record.value().length);
         return (31 * checksum + Long.hashCode(record.appendTimeMs())) << 1 | 1;
     }

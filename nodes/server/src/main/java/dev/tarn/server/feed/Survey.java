@@ -38,13 +38,15 @@ final class Survey {
         }
     }
 
-    Survey(Host host, ReplicaId id) {
-        this.host = host;
+    Survey(HostedReplica replica) {
+        host = replica.host();
+        ReplicaId id = replica.id();
         probe = Call.newBuilder()
                 .setFetchStream(FetchStream.newBuilder()
                         .setDatasetId(id.datasetId())
                         .setPartition(id.partition())
                         .setFormat(FeedChunk.FORMAT)
+                        .setLossesAccepted(replica.lossesAccepted())
                         .setProbe(true))
                 .build();
     }

@@ -74,6 +74,10 @@ public final class ExportCommand extends Subcommand {
         document.put("log_answered", ends != null).putArray("oversized_keys").addAll(scan.oversizedKeys());
         String lag = lagMs == GetReply.UNKNOWN_LAG_MS ? "an unknown lag" : "a lag of %,d ms".formatted(lagMs);
         print(document, saved(rows) + ", from version " + version + " with " + lag + ".");
+        if (!scan.partitionsBeforeLoss().isEmpty()) {
+            note("Partitions " + scan.partitionsBeforeLoss() + " are as they were before the log lost records. Writes"
+                    + " that were saved since are in the log alone, and are read once the loss is accepted.");
+        }
         if (!scan.oversizedKeys().isEmpty()) {
             note("These keys are left out, since their rows are too large for a reply: " + scan.oversizedKeys());
             markFailed();

@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -49,6 +51,7 @@ public final class ServerScan {
     private final ExportFile out;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
+    private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
 
     /** Without the stream's ends, it takes the furthest that any replica has got. */
     public ServerScan(TarnClient client, Dataset dataset, @Nullable StreamEnds ends, ExportFile out) {
@@ -76,6 +79,11 @@ public final class ServerScan {
         return oversizedKeys;
     }
 
+    /** Those that came from halted replicas, and lack whatever the log has saved since it lost records. */
+    public Set<Integer> partitionsBeforeLoss() {
+        return partitionsBeforeLoss;
+    }
+
     /** Returns the time before which no saved write is missing. */
     private long export(int partition) {
         try {
@@ -83,7 +91,12 @@ public final class ServerScan {
             try {
                 fetch(partition, spool);
                 copy(spool.file);
-                return ends == null ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, ends.askedNanos());
+                if (spool.beforeLoss) {
+                    partitionsBeforeLoss.add(partition);
+                }
+                return ends == null || spool.beforeLoss
+                        ? spool.freshAsOfNanos
+                        : Math.max(spool.freshAsOfNanos, ends.askedNanos());
             } finally {
                 Files.delete(spool.file);
             }
@@ -144,6 +157,7 @@ public final class ServerScan {
     private static final class Spool implements PartitionScan.Pages {
         final Path file;
         long freshAsOfNanos;
+        boolean beforeLoss;
         private long askedNanos;
 
         Spool(Path file) {
@@ -159,6 +173,7 @@ public final class ServerScan {
         @Override
         public void add(RowPage page) {
             freshAsOfNanos = askedNanos - TimeUnit.MILLISECONDS.toNanos(page.getLagMs());
+            beforeLoss = page.getBeforeLoss();
             write(page, StandardOpenOption.APPEND);
         }
 

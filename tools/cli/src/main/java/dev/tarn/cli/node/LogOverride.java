@@ -3,10 +3,12 @@ package dev.tarn.cli.node;
 import static dev.tarn.client.TarnClient.await;
 
 import dev.tarn.cli.Listing;
+import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.DiskHealth;
+import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
@@ -47,47 +49,66 @@ final class LogOverride extends Subcommand {
         }
         Listing held = new Listing("waits", "node", "state", "copy", "cause");
         List<NodeConfig> holding = new ArrayList<>();
+        boolean stopped = false;
+        Call.Builder override = Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance());
         try (NettyTransport transport = new NettyTransport(cluster(), 1)) {
             for (NodeConfig node : nodes) {
-                DiskHealth disk = describe(transport, node);
+                DiskHealth disk = describe(transport, node).getDisk();
                 if (!disk.getWaiting().isEmpty() || disk.getRefusingCount() > 0) {
                     holding.add(node);
                     held.addAll(DiskRows.of(
                             node.name(), disk.toBuilder().clearRepaired().build()));
                 }
             }
-            if (confirm) {
-                Call.Builder override = Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance());
+            List<NodeConfig> controllers = cluster().nodes(Role.CONTROLLER);
+            for (NodeConfig node : controllers) {
+                String lost = describe(transport, node).getLogLost();
+                if (!lost.isEmpty()) {
+                    stopped = true;
+                    held.add(Output.object()
+                            .put("node", node.name())
+                            .put("state", "stopped")
+                            .put("cause", lost));
+                }
+            }
+            if (confirm && (stopped || !holding.isEmpty())) {
+                // They learn only later whether the control log is among what the log nodes give up.
+                controllers.forEach(node -> ask(transport, node, override));
                 holding.forEach(node -> call(transport, node, override, OVERRIDE_TIMEOUT_MS));
             }
         }
         String outcome = confirm
                 ? "Overridden. `tarn status` shows whether they have gone on."
                 : "Nothing was changed. If the disks that they need will never return, add --confirm.";
+        boolean needed = stopped || !holding.isEmpty();
         print(
-                held.document().put("overridden", confirm && !holding.isEmpty()),
-                holding.isEmpty() ? "No log node that answers is waiting." : held + "\n\n" + outcome);
-        if (!confirm && !holding.isEmpty()) {
+                held.document().put("overridden", confirm && needed),
+                needed ? held + "\n\n" + outcome : "No log node that answers is waiting.");
+        if (!confirm && needed) {
             markFailed();
         }
     }
 
-    private DiskHealth describe(NettyTransport transport, NodeConfig node) {
+    private NodeReport describe(NettyTransport transport, NodeConfig node) {
+        return ask(transport, node, Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()))
+                .getNodeReport();
+    }
+
+    private Reply ask(NettyTransport transport, NodeConfig node, Call.Builder call) {
         try {
-            Call.Builder describe = Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance());
-            return call(transport, node, describe, ASK_TIMEOUT_MS)
-                    .getNodeReport()
-                    .getDisk();
+            return call(transport, node, call, ASK_TIMEOUT_MS);
         } catch (TarnException failure) {
-            if (failure.code() != ErrorCode.UNAVAILABLE) {
+            // A controller of an earlier release takes no override.
+            if (failure.code() != ErrorCode.UNAVAILABLE && failure.code() != ErrorCode.INVALID) {
                 throw failure;
             }
             note(node.name() + " doesn't answer.");
-            return DiskHealth.getDefaultInstance();
+            return Reply.getDefaultInstance();
         }
     }
 
     private static Reply call(NettyTransport transport, NodeConfig node, Call.Builder call, long timeoutMs) {
-        return await(transport.call(node.guardAddress(), call.build(), timeoutMs));
+        String address = node.role() == Role.LOG ? node.guardAddress() : node.address();
+        return await(transport.call(address, call.build(), timeoutMs));
     }
 }

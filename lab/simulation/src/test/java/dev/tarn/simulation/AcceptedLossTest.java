@@ -1,0 +1,138 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.client.Cut;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.client.WriteResult;
+import dev.tarn.push.AsOf;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The stream loses its end, and the operator accepts that. All that is saved afterward must be read. */
+class AcceptedLossTest {
+    private static void fill(Quiet quiet, long key, int writes) {
+        for (int i = 0; i < writes; i++) {
+            quiet.put(key, 100 + i);
+        }
+    }
+
+    /** Returns the end of what is to be kept. */
+    private static long writeWhatWillBeLost(Quiet quiet) {
+        quiet.put(1, 10);
+        quiet.runFor(2_000);
+        long kept = quiet.logEnd();
+        fill(quiet, 2, 200);
+        quiet.runFor(2_000);
+        return kept;
+    }
+
+    private static void loseAndAccept(Quiet quiet, long kept) {
+        quiet.lose(quiet.stream(), kept);
+        accept(quiet);
+    }
+
+    private static void accept(Quiet quiet) {
+        quiet.runFor(8_000);
+        quiet.acceptLoss();
+        quiet.runFor(10_000);
+    }
+
+    @Test
+    void aLossThatPassesACutHidesNoLaterWrite() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            quiet.push(AsOf.NOW, 1_000);
+            loseAndAccept(quiet, kept);
+            quiet.put(1, 11);
+            quiet.runFor(2_000);
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(11);
+            assertThat(quiet.read(2, ReadOptions.DEFAULT)).isEqualTo(1_000);
+        });
+    }
+
+    @Test
+    void aWriteThatGetsBelowACutBeforeTheHaltIsNotCalledSaved() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            quiet.push(AsOf.NOW, 1_000);
+            quiet.lose(quiet.stream(), kept);
+            assertThat(quiet.tryPut(1, 11, null).outcome()).isEqualTo(WriteResult.Outcome.UNKNOWN);
+        });
+    }
+
+    @Test
+    void aSessionThatSawLostRecordsGoesOn() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            Session session = new Session();
+            quiet.tryPut(2, 20, session).requireSaved();
+            quiet.runFor(1_000);
+            loseAndAccept(quiet, kept);
+            quiet.tryPut(1, 11, session).requireSaved();
+            assertThat(quiet.read(1, ReadOptions.in(session))).isEqualTo(11);
+        });
+    }
+
+    @Test
+    void aCutFromBeforeTheLossIsRefused() {
+        Quiet.play(quiet -> {
+            long kept = writeWhatWillBeLost(quiet);
+            Cut cut = Cut.parse(
+                    quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET)).text());
+            loseAndAccept(quiet, kept);
+            fill(quiet, 3, 300);
+            assertThatThrownBy(() -> quiet.push(AsOf.cut(cut), 1_000)).hasStackTraceContaining("before a loss");
+            quiet.push(
+                    AsOf.cut(Cut.parse(quiet.await(Cut.take(quiet.client.tarn(), Rows.DATASET))
+                            .text())),
+                    1_000);
+        });
+    }
+
+    /** The server is further along than any other, so the padding can't know of its position. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void aServerThatWasAwayGivesUpTheLostRecordsToo(int laterWrites) {
+        Quiet.play(quiet -> {
+            SimServer away = quiet.world.line("east", 0).getLast();
+            long kept = writeWhatWillBeLost(quiet);
+            List<SimNode> others = quiet.world.nodes().stream()
+                    .filter(node -> node instanceof SimServer && !node.equals(away))
+                    .toList();
+            others.forEach(SimNode::crash);
+            fill(quiet, 2, 200);
+            quiet.runFor(5_000);
+            away.crash();
+            quiet.lose(quiet.stream(), kept);
+            others.forEach(SimNode::start);
+            accept(quiet);
+            quiet.put(1, 11);
+            fill(quiet, 3, laterWrites);
+            quiet.runFor(5_000);
+            away.start();
+            quiet.runFor(15_000);
+            assertThat(quiet.ask(away, 1).stamp()).isEqualTo(11);
+            assertThat(quiet.ask(away, 2).stamp()).isEqualTo(Quiet.ABSENT);
+            quiet.put(1, 12);
+        });
+    }
+
+    @Test
+    void aServerThatHasNoneOfThemGoesOn() {
+        Quiet.play(quiet -> {
+            SimServer away = quiet.world.line("east", 0).getLast();
+            quiet.put(3, 30);
+            quiet.runFor(2_000);
+            away.crash();
+            loseAndAccept(quiet, writeWhatWillBeLost(quiet));
+            away.start();
+            quiet.runFor(15_000);
+            assertThat(quiet.ask(away, 1).stamp()).isEqualTo(10);
+        });
+    }
+}

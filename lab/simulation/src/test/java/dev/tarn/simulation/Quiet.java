@@ -1,0 +1,140 @@
+package dev.tarn.simulation;
+
+import dev.tarn.client.Admin;
+import dev.tarn.client.ReadOptions;
+import dev.tarn.client.Session;
+import dev.tarn.client.WriteResult;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Nothing;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import dev.tarn.push.TaskWriter;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.verify.history.Change;
+import dev.tarn.verify.history.Keys;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The simulated cluster with one dataset and no traffic of its own. A row's fields all hold one number, its stamp. */
+final class Quiet {
+    static final long ABSENT = -1;
+    static final long REFUSED = -2;
+
+    final World world;
+    final SimClient client;
+
+    private Quiet(World world) {
+        this.world = world;
+        world.nodes().forEach(SimNode::start);
+        client = world.newClient("client", "east");
+    }
+
+    static void play(Consumer<Quiet> script) {
+        Shape shape = Shape.of(3, 1);
+        try (World world = new World(new Scheduler(false), new SplittableRandom(1), shape)) {
+            Quiet quiet = new Quiet(world);
+            DatasetSpec.Builder spec = DatasetSpec.newBuilder()
+                    .setName(Rows.DATASET)
+                    .addKeyColumns("id")
+                    .setPartitions(shape.partitions());
+            quiet.await(quiet.admin().createDataset(spec.build(), Rows.schema(0)));
+            quiet.runFor(3_000);
+            script.accept(quiet);
+        }
+    }
+
+    Admin admin() {
+        return client.admin();
+    }
+
+    Dataset dataset() {
+        return world.truth.dataset();
+    }
+
+    Topic stream() {
+        return Topic.stream(dataset().getId());
+    }
+
+    void runFor(long ms) {
+        world.scheduler.runFor(ms);
+    }
+
+    <T> T await(CompletableFuture<T> step) {
+        return world.scheduler.await(120_000, "A step", step);
+    }
+
+    WriteResult tryPut(long key, long stamp, Session session) {
+        return await(
+                client.tarn().records(Rows.DATASET).writeAsync(List.of(Rows.write(key, Change.PUT, stamp)), session));
+    }
+
+    void put(long key, long stamp) {
+        WriteResult result = tryPut(key, stamp, null);
+        if (!result.saved()) {
+            throw new IllegalStateException("The write was not saved", result.failure());
+        }
+    }
+
+    long read(long key, ReadOptions options) {
+        return stamp(await(client.tarn().raw(Rows.DATASET).getAllAsync(List.of(Keys.bytes(key)), options))
+                .values()
+                .getFirst());
+    }
+
+    private static long stamp(byte[] stored) {
+        return stored == null ? ABSENT : Rows.decode(0, stored).whole();
+    }
+
+    /** What one server answers at the current version. */
+    record Answer(long stamp, long lagMs) {}
+
+    Answer ask(SimServer server, long key) {
+        GetReply reply = await(server.get(new GetRequest(
+                dataset().getId(),
+                States.currentVersion(dataset()).getNumber(),
+                new byte[][] {Keys.bytes(key)},
+                new long[] {0},
+                0,
+                null)));
+        GetReply.Outcome outcome = reply.outcomes()[0];
+        boolean answered = outcome == GetReply.Outcome.FOUND || outcome == GetReply.Outcome.ABSENT;
+        return new Answer(answered ? stamp(reply.values()[0]) : REFUSED, reply.lagMs());
+    }
+
+    /** Of keys 0 to 7. */
+    void push(AsOf asOf, long stamp) {
+        PushJob job = await(PushJob.begin(client.tarn(), Rows.DATASET, asOf, 0));
+        byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp));
+        TaskWriter writer = job.newTask(1 << 20);
+        for (long key = 0; key < Rows.KEYS; key++) {
+            await(writer.putAsync(Keys.bytes(key), value));
+        }
+        await(job.seal(List.of(await(writer.finish()))));
+        await(job.awaitDone());
+    }
+
+    /** The log loses the partition's records from this offset on. */
+    void lose(Topic topic, long from) {
+        world.log.truncate(topic, from);
+    }
+
+    long logEnd() {
+        return await(world.log.memory().endOffsets(stream(), 1)).getFirst();
+    }
+
+    void acceptLoss() {
+        await(admin().submit(Command.newBuilder()
+                .setDataset(Rows.DATASET)
+                .setDatasetId(dataset().getId())
+                .setAcceptLoss(Nothing.getDefaultInstance())
+                .build()));
+    }
+}
