@@ -113,7 +113,10 @@ final class FakeCluster implements Transport {
                 .setSpec(spec.setPartitions(partitions))
                 .addAllSchemas(List.of(schemas));
         dataset.addAllTrim(Collections.nCopies(partitions, 0L))
-                .addVersions(Version.newBuilder().setNumber(1).setPushId(1));
+                .addVersions(Version.newBuilder()
+                        .setNumber(1)
+                        .setPushId(1)
+                        .addAllMinPosition(Collections.nCopies(partitions, 0L)));
         for (String region : REGIONS) {
             RegionPlacement.Builder placement = RegionPlacement.newBuilder();
             for (int partition = 0; partition < partitions; partition++) {
@@ -142,8 +145,10 @@ final class FakeCluster implements Transport {
     void activate(long version) {
         changeDataset(
                 "d",
-                dataset -> dataset.addVersions(
-                        Version.newBuilder().setNumber(version).setPushId(version)));
+                dataset -> dataset.addVersions(Version.newBuilder()
+                        .setNumber(version)
+                        .setPushId(version)
+                        .addAllMinPosition(Collections.nCopies(dataset.getSpec().getPartitions(), 0L))));
     }
 
     TarnClient connect() {
