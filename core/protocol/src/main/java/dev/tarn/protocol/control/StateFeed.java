@@ -3,8 +3,6 @@ package dev.tarn.protocol.control;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
-import dev.tarn.proto.Dataset;
-import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.OffsetRecord;
 import dev.tarn.proto.Reply;
@@ -63,7 +61,7 @@ public final class StateFeed {
     private long notableOffset;
     private long awaitedOffset;
     private @Nullable Snapshot recentSnapshot;
-    private @Nullable Snapshot partialSnapshot;
+    private @Nullable Snapshot formatOneSnapshot;
     private long linkBusyUntilMs = Freshness.NEVER;
     private boolean publishing;
     private boolean listenersBehind;
@@ -208,7 +206,8 @@ public final class StateFeed {
     void receive(ByteString snapshot) throws IOException {
         ClusterState received = Snapshots.decode(snapshot);
         if (received.getPartial()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "The node runs an earlier release, and lacks some datasets");
+            throw new TarnException(
+                    ErrorCode.UNAVAILABLE, "The node runs an earlier release, and lacks some of the state");
         }
         reset(received);
         share(new Snapshot(snapshot, received.getNextOffset()));
@@ -318,22 +317,11 @@ public final class StateFeed {
         return reply;
     }
 
-    /** A client that knows only format 1 would take a dataset with an order or a placing prefix for a plain one. */
     private ByteString snapshotForFormatOne() {
-        List<String> misread = state.getDatasetsMap().values().stream()
-                .map(Dataset::getSpec)
-                .filter(spec -> !spec.getOrderBy().isEmpty() || spec.getPlacingColumns() != 0)
-                .map(DatasetSpec::getName)
-                .toList();
-        if (misread.isEmpty()) {
-            return snapshot(notableOffset).bytes();
+        if (formatOneSnapshot == null || formatOneSnapshot.nextOffset() < notableOffset) {
+            formatOneSnapshot = new Snapshot(Snapshots.encode(FormatOneView.of(state)), state.getNextOffset());
         }
-        if (partialSnapshot == null || partialSnapshot.nextOffset() < notableOffset) {
-            ClusterState.Builder partial = state.toBuilder().setPartial(true);
-            misread.forEach(partial::removeDatasets);
-            partialSnapshot = new Snapshot(Snapshots.encode(partial.build()), state.getNextOffset());
-        }
-        return partialSnapshot.bytes();
+        return formatOneSnapshot.bytes();
     }
 
     /** Encoding takes a tenth of a second in a large cluster, so those who ask together share one. */

@@ -171,8 +171,9 @@ public final class RequestCodec {
         return schemas & ~(ABROAD | UNPACKS);
     }
 
+    /** Release 0.1.0 doesn't say, so it is never given a canary. */
     public boolean abroad() {
-        return (schemas & ABROAD) != 0;
+        return (schemas & ABROAD) != 0 || !unpacks();
     }
 
     /** Whether streamed values may come {@linkplain dev.tarn.protocol.batch.PackedValues packed}. */

@@ -1,0 +1,11 @@
+# W42: a gateway of 0.1.0 served another region's canary
+
+**Found by** a tester, a model: report ops-canary-leaks-to-old-gateway.md.
+
+**How it showed.** Once its region was drained, its reads went to the canary's region, and moved to the canary.
+
+**Cause.** Its requests can't say that they come from abroad, and were taken for local.
+
+**Fix.** They are taken for foreign. Such a client sees no canary, in the canary's own region either.
+
+**Test.** `CodecTest.aClientThatCannotSayWhereItIsCountsAsAbroad`.
