@@ -106,6 +106,25 @@ class ReleasesTest {
     }
 
     @Test
+    void aRejectedPushReturnsOnlyByName() {
+        create(DatasetSpec.newBuilder().setKeep(4));
+        push(101, 102, 103);
+        run(rollBack());
+        run(rollBack());
+        run(rollBack().setRollBackTo(3));
+        run(rollBack());
+        assertThat(current().getPushId()).isEqualTo(101);
+
+        push(104);
+        run(rollBack().setRollBackTo(6));
+        run(rollBack());
+        assertThat(current().getPushId()).isEqualTo(104);
+        // Going back by name rejects what lies between.
+        run(rollBack().setRollBackTo(7));
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier base is kept");
+    }
+
+    @Test
     void rollsBackToAnyKeptVersion() {
         create(DatasetSpec.newBuilder().setKeep(3));
         run(command().setOpenStream(Nothing.getDefaultInstance()));

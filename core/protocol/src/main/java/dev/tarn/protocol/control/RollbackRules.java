@@ -7,6 +7,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The fold's rules for serving a kept version's base and cut again, under a new number. */
 final class RollbackRules {
@@ -30,14 +31,20 @@ final class RollbackRules {
         }
 
         // First, since checkpoints keep changing the number, and trying again would not help.
-        Version target =
-                upgraded && command.hasRollBackTo() ? kept(dataset, command.getRollBackTo()) : previous(dataset);
+        Version target = upgraded && command.hasRollBackTo()
+                ? kept(dataset, command.getRollBackTo())
+                : previous(dataset, current).orElseThrow(() -> noEarlierBase(dataset, current));
         if (current.getNumber() != from) {
             throw Rejections.conflict(
                     "Dataset " + name(dataset) + " is at version " + current.getNumber() + ", not " + from);
         }
         PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
+        boolean wasRejected = States.inFormat(state, 3) && !leadsBackTo(dataset, current, target);
         Version added = VersionRules.restore(dataset, offset, target, current);
+        if (wasRejected) {
+            // What it once replaced may have been rejected too.
+            dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(current.getPushId());
+        }
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
             VersionRules.abortOvertaken(dataset, added);
         }
@@ -59,21 +66,26 @@ final class RollbackRules {
         return target;
     }
 
-    /** What was served before the current base first was. So a second rollback never restores what the first rejected. */
-    private static Version previous(Dataset.Builder dataset) {
-        Version current = States.currentVersion(dataset);
+    /** Whether plain rollbacks would get from one version to the other's push. */
+    private static boolean leadsBackTo(Dataset.Builder dataset, Version from, Version to) {
+        return Stream.iterate(previous(dataset, from), Optional::isPresent, last -> previous(dataset, last.get()))
+                .limit(dataset.getVersionsCount())
+                .anyMatch(earlier -> pushBeneath(dataset, earlier.get()) == pushBeneath(dataset, to));
+    }
+
+    /** What was served before the version's base first was. So a second rollback never restores what the first rejected. */
+    private static Optional<Version> previous(Dataset.Builder dataset, Version current) {
         if (current.hasPreviousPush()) {
             return dataset.getVersionsList().stream()
                     .filter(version -> version.getPushId() == current.getPreviousPush())
-                    .reduce((earlier, later) -> later)
-                    .orElseThrow(() -> noEarlierBase(dataset, current));
+                    .reduce((earlier, later) -> later);
         }
         // Of format 1, or a first push.
         Optional<Version> before =
                 current.getRollback() || push(dataset, current).hasCheckpointOf()
                         ? Optional.empty()
                         : States.version(dataset, current.getNumber() - 1);
-        return before.filter(version -> version.getPushId() != 0).orElseThrow(() -> noEarlierBase(dataset, current));
+        return before.filter(version -> version.getPushId() != 0);
     }
 
     private static TarnException noEarlierBase(Dataset.Builder dataset, Version current) {
