@@ -134,7 +134,7 @@ public final class PushJob {
         return checked;
     }
 
-    /** Throws if the seal would be refused for its key count. Call it before registering schemas, which is for good. */
+    /** Throws if the seal would be refused for its key count. Call it before registering schemas, which keep their ids for good. */
     public void checkKeyCount(Collection<TaskResult> results, Option... options) {
         if (!List.of(options).contains(Option.CONFIRM)) {
             Manifest manifest = TaskResult.manifest(target, results);
@@ -254,7 +254,9 @@ public final class PushJob {
     private boolean loaded(ClusterState state) {
         Push push = push(state);
         return push.getStage() == Push.Stage.ACTIVATED
-                || (push.getHeld() && States.readyToActivate(state, push.getId()));
+                || (push.getHeld()
+                        && States.readyToActivate(state, push.getId())
+                        && !States.awaitsSchemas(state.getDatasetsOrThrow(name()), push));
     }
 
     /** Throws if the push has been aborted. */

@@ -10,6 +10,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import org.apache.avro.Schema;
 public final class SchemaPlan {
     private Dataset planned;
     private final Dataset before;
+    private final List<String> added = new ArrayList<>();
     private final Map<Schema, String> inputs;
 
     /** Refuses a schema that doesn't fit the dataset, with the name that the map gives for its origin. */
@@ -33,12 +35,24 @@ public final class SchemaPlan {
         forEachInput(input -> planned = extend(planned, input));
     }
 
-    private static Dataset extend(Dataset dataset, Schema input) {
+    private Dataset extend(Dataset dataset, Schema input) {
         DatasetCodec codec = DatasetCodec.of(dataset);
         Schemas schemas = codec.schemas();
-        return codec.isBytes() || schemas.find(input).isPresent()
-                ? dataset
-                : dataset.toBuilder().addSchemas(schemas.evolve(input)).build();
+        if (codec.isBytes() || schemas.find(input).isPresent()) {
+            return dataset;
+        }
+        String text = schemas.evolve(input);
+        added.add(text);
+        // A push that has failed, or still runs, may have brought it already.
+        int id = dataset.getSchemasList().indexOf(text) + 1;
+        return id == 0
+                ? dataset.toBuilder().addSchemas(text).build()
+                : dataset.toBuilder()
+                        .clearUnshownSchemas()
+                        .addAllUnshownSchemas(dataset.getUnshownSchemasList().stream()
+                                .filter(other -> other != id)
+                                .toList())
+                        .build();
     }
 
     /** The dataset as it will be, for {@link DatasetCodec#of}. */
@@ -74,18 +88,29 @@ public final class SchemaPlan {
         };
     }
 
-    /** Call it before the push is sealed, or the writes are sent. Blocks. */
+    /** Call it before the writes are sent. Blocks. */
     public void register(Admin admin) {
+        register(admin, 0);
+    }
+
+    /** Call it before the push is sealed. Reads show the schemas only if the push gets through. Blocks. */
+    public void register(Admin admin, PushJob job) {
+        register(admin, job.target().pushId());
+    }
+
+    private void register(Admin admin, long pushId) {
         List<String> schemas = planned.getSchemasList();
-        for (int index = before.getSchemasCount(); index < schemas.size(); index++) {
+        for (String schema : added) {
+            int index = schemas.indexOf(schema);
             Command add = Command.newBuilder()
                     .setDataset(planned.getSpec().getName())
                     .setDatasetId(planned.getId())
-                    .setAddSchema(schemas.get(index))
+                    .setAddSchema(schema)
+                    .setSchemaOfPush(pushId)
                     .setExtendsSchemas(index)
                     .build();
             Dataset now = States.requireDataset(TarnClient.await(admin.submit(add)), add.getDataset(), planned.getId());
-            if (now.getSchemasList().indexOf(schemas.get(index)) != index) {
+            if (now.getSchemasList().indexOf(schema) != index) {
                 throw new TarnException(
                         ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
             }

@@ -64,7 +64,7 @@ record PushWrite(WriteOptions options) implements V1Write {
         List<TaskResult> results = run(rows, new RowEncoder(schemas.dataset(), !confirmed, rows.schema()), push);
         try {
             push.job.checkKeyCount(results, sealOptions);
-            schemas.register(push.client.admin());
+            schemas.register(push.client.admin(), push.job);
             PushResult done = await(push.job.commit(results, sealOptions));
             push.succeed(canary == null ? done : tryIn(canary, push, done));
         } catch (DuplicateKeyException e) {

@@ -26,6 +26,7 @@ final class RowEncoder implements FlatMapFunction<Iterator<InternalRow>, Row> {
         this.dataset = Dataset.newBuilder()
                 .setSpec(dataset.getSpec())
                 .addAllSchemas(dataset.getSchemasList())
+                .addAllUnshownSchemas(dataset.getUnshownSchemasList())
                 .build()
                 .toByteArray();
         this.newestOnly = newestOnly;

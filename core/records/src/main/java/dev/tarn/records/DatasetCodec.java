@@ -10,13 +10,16 @@ import java.util.List;
  * thread-safe. Input that doesn't fit is refused with a TarnException whose code is INVALID or TOO_LARGE.
  */
 public final class DatasetCodec {
-    private record Definition(DatasetSpec spec, List<String> schemas, boolean newestOnly) {}
+    private record Definition(DatasetSpec spec, List<String> schemas, List<Integer> unshown, boolean newestOnly) {}
 
     /** A codec lives as long as a state of the dataset that has its schemas. */
     private static final Memo<Definition, DatasetCodec> CODECS = Memo.shared(DatasetCodec::new);
 
-    private static final Memo<Dataset, DatasetCodec> BY_DATASET = Memo.byIdentity(
-            dataset -> CODECS.get(new Definition(dataset.getSpec(), List.copyOf(dataset.getSchemasList()), false)));
+    private static final Memo<Dataset, DatasetCodec> BY_DATASET = Memo.byIdentity(dataset -> CODECS.get(new Definition(
+            dataset.getSpec(),
+            List.copyOf(dataset.getSchemasList()),
+            List.copyOf(dataset.getUnshownSchemasList()),
+            false)));
 
     private final Definition definition;
     private final Schemas schemas;
@@ -26,7 +29,7 @@ public final class DatasetCodec {
 
     private DatasetCodec(Definition definition) {
         this.definition = definition;
-        schemas = new Schemas(definition.spec, definition.schemas, definition.newestOnly);
+        schemas = new Schemas(definition.spec, definition.schemas, definition.unshown, definition.newestOnly);
         keys = new KeyCodec(schemas);
         values = new ValueCodec(schemas);
         updates = new UpdateCodec(schemas);
@@ -39,7 +42,7 @@ public final class DatasetCodec {
 
     /** The same, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
     public DatasetCodec newestOnly() {
-        return CODECS.get(new Definition(definition.spec, definition.schemas, true));
+        return CODECS.get(new Definition(definition.spec, definition.schemas, definition.unshown, true));
     }
 
     /** Whether keys and values are opaque bytes, which have no schema. */

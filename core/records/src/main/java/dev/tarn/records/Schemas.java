@@ -37,6 +37,9 @@ public final class Schemas {
     private final List<String> keyColumns;
     private final String orderBy;
     private final List<String> texts;
+    /** Those of pushes that have not got through. A new schema must fit them too, but nothing else uses them. */
+    private final Set<Integer> unshown;
+
     private final boolean newestOnly;
     private final PerSchema<Parsed> parsed;
     /** Why a schema can't be used, once that has been found. Threads that race find the same. */
@@ -49,11 +52,12 @@ public final class Schemas {
     private final PerSchema<PerSchema<RecordResolution>> resolutions;
     private final Memo<Schema, OptionalInt> matches = Memo.byIdentity(this::match);
 
-    Schemas(DatasetSpec spec, List<String> registered, boolean newestOnly) {
+    Schemas(DatasetSpec spec, List<String> registered, List<Integer> unshown, boolean newestOnly) {
         dataset = spec.getName();
         keyColumns = List.copyOf(spec.getKeyColumnsList());
         orderBy = spec.getOrderBy();
         texts = registered;
+        this.unshown = Set.copyOf(unshown);
         this.newestOnly = newestOnly;
         parsed = new PerSchema<>(texts.size(), this::load);
         faults = new String[texts.size()];
@@ -131,7 +135,7 @@ public final class Schemas {
             OrderColumn.check(value, orderBy);
         }
         Supplier<Set<String>> used = Suppliers.memoize(this::allFieldNames);
-        usableIds().forEach(id -> {
+        parsableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
             checkAgainst(
                     id, value, later -> new RenameRules(name -> used.get().contains(name)).check(value(id), later));
@@ -150,8 +154,10 @@ public final class Schemas {
      * so an earlier schema comes back with a space added.
      */
     public String asNewest(String text) {
-        if (!texts.isEmpty() && texts.get(texts.size() - 1).strip().equals(text.strip())) {
-            return texts.get(texts.size() - 1);
+        for (int id : List.of(texts.size(), currentId())) {
+            if (id > 0 && texts.get(id - 1).strip().equals(text.strip())) {
+                return texts.get(id - 1);
+            }
         }
         Set<String> taken = Set.copyOf(texts);
         StringBuilder distinct = new StringBuilder(text);
@@ -183,7 +189,7 @@ public final class Schemas {
         }
         Schema next = currentId() == 0 ? SchemaMerger.first(input, keyColumns) : SchemaMerger.merge(newestRow(), input);
         Conversion.checkFields(input, next, keyColumns);
-        String text = next.toString();
+        String text = asNewest(next.toString());
         checkNext(text);
         return text;
     }
@@ -310,7 +316,7 @@ public final class Schemas {
     }
 
     private Set<String> allFieldNames() {
-        return usableIds()
+        return parsableIds()
                 .boxed()
                 .flatMap(id -> Types.allFields(value(id)).stream())
                 .map(Schema.Field::name)
@@ -319,6 +325,10 @@ public final class Schemas {
 
     /** Newest first, and parsed only as far as the stream is read. */
     private IntStream usableIds() {
+        return parsableIds().filter(id -> !unshown.contains(id));
+    }
+
+    private IntStream parsableIds() {
         return IntStream.iterate(texts.size(), id -> id >= 1, id -> id - 1).filter(this::isUsable);
     }
 

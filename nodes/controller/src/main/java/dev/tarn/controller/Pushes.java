@@ -52,14 +52,15 @@ final class Pushes {
                 if (push.getStage() == Push.Stage.WRITING) {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
                 } else if (push.getStage() == Push.Stage.SEALED
-                        && !push.getHeld()
+                        && (!push.getHeld() || States.awaitsSchemas(dataset, push))
                         && States.readyToActivate(state, push.getId())) {
                     Activate.Builder activate = Activate.newBuilder()
                             .setDataset(dataset.getSpec().getName())
                             .setPushId(push.getId());
-                    term.once(
-                            new Job("activate", push.getId()),
-                            () -> term.decide(Decision.newBuilder().setActivate(activate)));
+                    Decision.Builder decision = push.getHeld()
+                            ? Decision.newBuilder().setShowSchemas(activate)
+                            : Decision.newBuilder().setActivate(activate);
+                    term.once(new Job("activate", push.getId()), () -> term.decide(decision));
                 }
             }
         }

@@ -141,7 +141,13 @@ public final class ControlFold {
         Dataset.Builder dataset =
                 States.requireDataset(state, command.getDataset(), command.getDatasetId()).toBuilder();
         switch (command.getActionCase()) {
-            case ADD_SCHEMA -> DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
+            case ADD_SCHEMA -> {
+                if (States.inFormat(state, 3)) {
+                    PushSchemas.add(dataset, offset, command);
+                } else {
+                    DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
+                }
+            }
             case OPEN_STREAM -> dataset.setStreamed(true);
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
@@ -176,6 +182,7 @@ public final class ControlFold {
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
             case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
+            case SHOW_SCHEMAS -> PushSchemas.showHeld(state, decision.getShowSchemas());
             case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }

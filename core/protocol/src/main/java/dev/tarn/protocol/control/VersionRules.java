@@ -44,6 +44,7 @@ final class VersionRules {
                             .setMessage("A more recent push ended its trial")
                             .build());
         }
+        PushSchemas.show(dataset, push.getSchemasList());
         Version version = numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset));
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);

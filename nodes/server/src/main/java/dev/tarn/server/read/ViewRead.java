@@ -28,7 +28,8 @@ final class ViewRead {
         };
         // A name may hold any character, and a new schema may give it to another field.
         HashStream64 subject = Hashing.xxh3_64().hashStream();
-        subject.putLong(dataset.dataset().getId()).putInt(dataset.dataset().getSchemasCount());
+        subject.putLong(dataset.dataset().getId())
+                .putInt(dataset.codec().schemas().currentId());
         fields.forEach(subject::putString);
         excerpts.prepare(keys, subject.getAsLong());
     }

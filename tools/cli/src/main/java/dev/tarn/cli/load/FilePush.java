@@ -100,7 +100,7 @@ public final class FilePush {
             notes.accept("Warning: no row has " + unseen + ", which the dataset serves.");
         }
         job.checkKeyCount(results, options);
-        schemas.register(admin);
+        schemas.register(admin, job);
         sealing = true;
         try {
             return awaitDone(job.commit(results, options));

@@ -5,6 +5,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.OptionNeeded;
 import dev.tarn.push.write.RowWrites;
+import dev.tarn.records.DatasetCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +31,14 @@ final class Screen {
     /** By partition, what {@link Schemas#catchUp} last returned. */
     private final Map<Integer, Long> knownBelow = new HashMap<>();
 
-    private int schemaCount;
+    private int shownSchema;
     private long messages;
     private long skipped;
 
     Screen(Ingest.Options options, Dataset dataset, Schemas schemas, MessageDecoder.Neighbours neighbours) {
         this.options = options;
         this.schemas = schemas;
-        schemaCount = dataset.getSchemasCount();
+        shownSchema = DatasetCodec.of(dataset).schemas().currentId();
         decoder = new MessageDecoder(
                 new RowWrites(dataset, options.rules()), options.avroSchema(), options.keys(), neighbours);
     }
@@ -78,8 +79,9 @@ final class Screen {
     /** A row that was whole may lack a column that a push has added since. */
     private void useNewestSchemas() {
         Dataset now = schemas.dataset();
-        if (now.getSchemasCount() > schemaCount) {
-            schemaCount = now.getSchemasCount();
+        int shown = DatasetCodec.of(now).schemas().currentId();
+        if (shown > shownSchema) {
+            shownSchema = shown;
             decoder.use(new RowWrites(now, options.rules()));
         }
     }
