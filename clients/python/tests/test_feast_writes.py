@@ -25,7 +25,7 @@ VIEW = SimpleNamespace(name="stats")
 class LaggingGateway:
     """A read shows only the writes that its session's token names. The latest event wins, then the latest write."""
 
-    def __init__(self, concurrent_writes: int) -> None:
+    def __init__(self, concurrent_writes: int = 1) -> None:
         self.together = threading.Barrier(concurrent_writes)
         self.lock = threading.Lock()
         self.writes: list[Any] = []
@@ -49,9 +49,9 @@ class LaggingGateway:
 
 
 class Store(TarnOnlineStore):
-    def __init__(self, concurrent_writes: int) -> None:
+    def __init__(self, gateway: LaggingGateway) -> None:
         super().__init__()
-        http = httpx.Client(transport=httpx.MockTransport(LaggingGateway(concurrent_writes)))
+        http = httpx.Client(transport=httpx.MockTransport(gateway))
         self._clients[os.getpid()] = tarn.Client("http://east.invalid", http=http)
 
     def write(self, user: int, clicks: int, created: datetime | None = None) -> None:
@@ -74,7 +74,7 @@ def writes_stay_recent(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def test_a_process_reads_what_it_has_just_written() -> None:
-    store = Store(concurrent_writes=1)
+    store = Store(LaggingGateway())
     store.write(1, 10)
     store.write(2, 20)
     assert store.clicks(1, 2, 3) == [10, 20, None]
@@ -82,7 +82,7 @@ def test_a_process_reads_what_it_has_just_written() -> None:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
 def test_a_process_reads_what_all_its_threads_have_just_written() -> None:
-    store = Store(concurrent_writes=2)
+    store = Store(LaggingGateway(concurrent_writes=2))
     with ThreadPoolExecutor(2) as threads:
         list(threads.map(store.write, [1, 2], [10, 20]))
     assert store.clicks(1, 2) == [10, 20]
@@ -90,7 +90,14 @@ def test_a_process_reads_what_all_its_threads_have_just_written() -> None:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
 def test_a_late_row_does_not_replace_its_correction() -> None:
-    store = Store(concurrent_writes=1)
+    store = Store(LaggingGateway())
     store.write(1, 12, created=NOON + timedelta(hours=2))
     store.write(1, 10, created=NOON + timedelta(hours=1))
     assert store.clicks(1) == [12]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45")
+def test_a_process_reads_what_it_has_just_written_through_another_store() -> None:
+    gateway = LaggingGateway()
+    Store(gateway).write(1, 10)
+    assert Store(gateway).clicks(1) == [10]

@@ -2,9 +2,12 @@ package dev.tarn.client;
 
 import static dev.tarn.client.FakeCluster.keys;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -103,6 +106,22 @@ class LargeTokenTest {
             node.lagMs = 900;
         });
         assertThat(read(fresh).lagMs()).isLessThan(2000);
+    }
+
+    @Test
+    @KnownBug(value = "W12", failsWith = "a read of replicas that lack what the session saw")
+    void aReplicaThatUnderstatesItsLagTakesNoSessionBackward() {
+        browse(40);
+        while (token.length() > 100) {
+            browse(1);
+            read(gateways.get(0));
+        }
+        // As after a suspension, in which their monotonic clocks stood still.
+        set("", node -> node.position = 0);
+
+        assertThat(catchThrowable(() -> cluster.await(start(gateways.get(0), someKeys(1), ReadOptions.DEFAULT))))
+                .as("a read of replicas that lack what the session saw")
+                .isInstanceOf(TarnException.class);
     }
 
     @Test
