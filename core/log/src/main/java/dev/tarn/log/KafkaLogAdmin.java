@@ -106,13 +106,15 @@ public final class KafkaLogAdmin implements LogAdmin {
     }
 
     @Override
-    public CompletableFuture<Boolean> isChanging() {
-        return cluster.kafka() != null
-                ? CompletableFuture.completedFuture(false)
-                : withTopics(topics -> topics.running()
-                        .thenCombine(
-                                new KafkaSurvey(topics.admin(), null, members).hasAllMembers(),
-                                (moves, complete) -> !moves.isEmpty() || !complete));
+    public CompletableFuture<Boolean> hasReached(Members goal, Set<Topic> topics) {
+        return run(kafka -> {
+            KafkaSurvey survey = new KafkaSurvey(kafka, cluster.kafka(), goal);
+            return survey.brokers()
+                    .thenCompose(brokers -> survey.hasAllMembers(brokers)
+                            .thenCompose(complete -> complete
+                                    ? new KafkaTopics(kafka, layout, brokers).areInPlace(topics)
+                                    : CompletableFuture.completedFuture(false)));
+        });
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -47,9 +48,7 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
     /** Fails with CONFLICT if the members leave out a log node that runs, or most of those that vote. */
     CompletableFuture<Void> checkComplete() {
         return registered().thenAcceptBoth(future(admin.describeMetadataQuorum().quorumInfo()), (nodes, quorum) -> {
-            Set<Integer> listed = members.getLogNodesList().stream()
-                    .map(node -> KafkaLayout.brokerId(node.getName()))
-                    .collect(Collectors.toSet());
+            Set<Integer> listed = ids(node -> true);
             List<String> running = nodes.stream()
                     .filter(node -> !node.isFenced() && !listed.contains(node.id()))
                     .map(node -> node.host() + ":" + node.port() + " in " + node.rack())
@@ -75,19 +74,23 @@ record KafkaSurvey(Admin admin, @Nullable ExistingKafka existing, Members member
     }
 
     /** Whether every log node of the members has joined, and just those vote that should. */
-    CompletableFuture<Boolean> hasAllMembers() {
-        Set<Integer> voters = members.getLogNodesList().stream()
-                .filter(LogNode::getVoter)
-                .map(node -> KafkaLayout.brokerId(node.getName()))
-                .collect(Collectors.toSet());
-        return brokers()
-                .thenCombine(
-                        future(admin.describeMetadataQuorum().quorumInfo()),
-                        (brokers, quorum) -> members.getLogNodesList().stream()
-                                        .allMatch(node -> brokers.contains(KafkaLayout.brokerId(node.getName())))
-                                && voters.equals(quorum.voters().stream()
+    CompletableFuture<Boolean> hasAllMembers(Brokers brokers) {
+        if (existing != null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return future(admin.describeMetadataQuorum().quorumInfo())
+                .thenApply(quorum -> ids(node -> true).stream().allMatch(brokers::contains)
+                        && ids(LogNode::getVoter)
+                                .equals(quorum.voters().stream()
                                         .map(QuorumInfo.ReplicaState::replicaId)
                                         .collect(Collectors.toSet())));
+    }
+
+    private Set<Integer> ids(Predicate<LogNode> wanted) {
+        return members.getLogNodesList().stream()
+                .filter(wanted)
+                .map(node -> KafkaLayout.brokerId(node.getName()))
+                .collect(Collectors.toSet());
     }
 
     CompletableFuture<List<BrokerDisk>> disks() {

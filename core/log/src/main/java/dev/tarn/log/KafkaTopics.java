@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,9 +126,7 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                 TopicIdentities.of(found.topicId()),
                 found.partitions().size(),
                 danger,
-                !wanted(topic, found).equals(replicas(found))
-                        || moving(topic, found)
-                        || wrong.stream().anyMatch(wanted -> followsTheCopies(wanted, config)));
+                isMisplaced(topic, found) || wrong.stream().anyMatch(wanted -> followsTheCopies(wanted, config)));
     }
 
     /** The minimum changes as regions come and go, and is no danger while it outlasts the loss of one. */
@@ -153,8 +152,32 @@ record KafkaTopics(Admin admin, KafkaLayout layout, Brokers brokers) {
                                 .thenCompose(set -> repairCopies(topic, found, running))));
     }
 
+    /** Whether no copy of these topics is on its way, or has yet to move. One that is gone has none. */
+    CompletableFuture<Boolean> areInPlace(Set<Topic> topics) {
+        return running().thenCompose(running -> {
+            if (!running.isEmpty()) {
+                return completedFuture(false);
+            }
+            var described = admin.describeTopics(
+                            topics.stream().map(layout::name).toList())
+                    .topicNameValues();
+            return StreamMarks.all(topics.stream()
+                            .map(topic -> unless(
+                                            UnknownTopicOrPartitionException.class,
+                                            Objects.requireNonNull(described.get(layout.name(topic))))
+                                    .thenApply(found -> found.filter(there -> isMisplaced(topic, there))
+                                            .isEmpty()))
+                            .toList())
+                    .thenApply(inPlace -> !inPlace.contains(false));
+        });
+    }
+
+    private boolean isMisplaced(Topic topic, TopicDescription found) {
+        return !wanted(topic, found).equals(replicas(found)) || moving(topic, found);
+    }
+
     /** The moves of this cluster's partitions. */
-    CompletableFuture<Map<TopicPartition, PartitionReassignment>> running() {
+    private CompletableFuture<Map<TopicPartition, PartitionReassignment>> running() {
         return future(admin.listPartitionReassignments().reassignments())
                 .thenApply(all -> Maps.filterKeys(
                         all, partition -> layout.parse(partition.topic()).isPresent()));

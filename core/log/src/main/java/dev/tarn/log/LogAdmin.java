@@ -37,9 +37,9 @@ public interface LogAdmin extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Whether a log node has yet to join, a vote to be given or taken, or a copy to arrive. */
-    default CompletableFuture<Boolean> isChanging() {
-        return CompletableFuture.completedFuture(false);
+    /** Whether all these members' log nodes have joined, just their voters vote, and the topics' copies are in place. */
+    default CompletableFuture<Boolean> hasReached(Members members, Set<Topic> topics) {
+        return CompletableFuture.completedFuture(true);
     }
 
     /** Of the brokers that answer soon. It never fails. */

@@ -54,10 +54,10 @@ final class Auditor {
 
     private final Map<Topic, String> dangers = new HashMap<>();
     private final Set<Topic> moving = new HashSet<>();
-    /** Those that {@link #moving} and {@link #changing} speak of. */
-    private @Nullable Members audited;
+    /** Those that the log was last seen to have arrived at. */
+    private @Nullable Members reached;
 
-    private boolean changing;
+    private long nextLookMs;
     private long nextRoundMs;
     private int running;
 
@@ -74,18 +74,39 @@ final class Auditor {
         this.repairs = repairs;
         space = new LogSpace(term, loop, log, admin);
         nextRoundMs = loop.nowMs();
+        nextLookMs = nextRoundMs;
     }
 
     /** How many topics have copies that are not yet where the members are. It is 0 only once a change is wholly done. */
     int moving() {
-        return Math.max(moving.size(), changing ? 1 : 0);
+        return Math.max(moving.size(), isChanging() ? 1 : 0);
     }
 
-    /** For when another controller is on duty. */
-    void rest() {
-        retain(Set.of());
-        audited = null;
-        changing = false;
+    private boolean isChanging() {
+        return States.upgraded(log.state()) && !log.state().getMembers().equals(reached);
+    }
+
+    /** Every region's controller does this, so that a change doesn't read as done while none is on duty. */
+    void watchChange() {
+        if (isChanging() && loop.nowMs() >= nextLookMs) {
+            nextLookMs = loop.nowMs() + SHORTEST_ROUND_MS;
+            Members members = log.state().getMembers();
+            term.once(
+                    "members",
+                    () -> admin.hasReached(members, audited(log.state()))
+                            .thenAcceptAsync(done -> reached = done ? members : reached, loop));
+        }
+    }
+
+    private static Set<Topic> audited(ClusterState state) {
+        Set<Topic> topics = new HashSet<>(Set.of(Topic.CONTROL));
+        for (Dataset dataset : state.getDatasetsMap().values()) {
+            if (dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST) {
+                topics.add(Topic.stream(dataset.getId()));
+                States.neededPushes(dataset).forEach(push -> topics.add(Topic.batch(dataset.getId(), push.getId())));
+            }
+        }
+        return topics;
     }
 
     /** Forgets the topics that have been deleted. */
@@ -100,9 +121,6 @@ final class Auditor {
         if (!States.upgraded(state) || running >= AUDITS_AT_ONCE) {
             return;
         }
-        if (!state.getMembers().equals(audited)) {
-            doubtAll(state);
-        }
         if (!round.isEmpty()) {
             States.dataset(state, round.remove())
                     .filter(dataset -> dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST)
@@ -112,29 +130,9 @@ final class Auditor {
             round.addAll(state.getDatasetsMap().keySet());
             suspected.keySet().removeIf(id -> States.dataset(state, id).isEmpty());
             term.once(
-                    "members",
-                    () -> admin.isChanging()
-                            .thenAcceptAsync(
-                                    found -> changing =
-                                            found || !state.getMembers().equals(audited),
-                                    loop));
-            term.once(
                     new Job(0),
                     () -> admin.describe(Topic.CONTROL)
                             .thenAcceptAsync(status -> status.ifPresent(found -> repair(Topic.CONTROL, found)), loop));
-        }
-    }
-
-    /** Each topic counts as moving until an audit has shown otherwise. */
-    private void doubtAll(ClusterState state) {
-        audited = state.getMembers();
-        changing = true;
-        moving.add(Topic.CONTROL);
-        for (Dataset dataset : state.getDatasetsMap().values()) {
-            if (dataset.getLogFault().getKind() != LogFault.Kind.STREAM_LOST) {
-                moving.add(Topic.stream(dataset.getId()));
-                States.neededPushes(dataset).forEach(push -> moving.add(Topic.batch(dataset.getId(), push.getId())));
-            }
         }
     }
 

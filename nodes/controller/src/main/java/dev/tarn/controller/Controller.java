@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.RebuildBudget;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClaimRegion;
 import dev.tarn.proto.ClusterState;
@@ -281,6 +282,10 @@ public final class Controller implements CallHandler, AutoCloseable {
                 Auditor auditor = new Auditor(term, loop, log, admin, ControllerMeters.repairs(meters));
                 manager = new RegionManager(
                         term, loop, log, new Janitor(term, loop, log, admin, auditor), budget, servers);
+            } else if (States.upgraded(state())) {
+                // The control log may need more copies in sync than it has. Only a controller with a term would see
+                // that.
+                var unused = admin.repair(Topic.CONTROL);
             }
         });
     }

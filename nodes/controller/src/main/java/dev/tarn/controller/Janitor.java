@@ -61,9 +61,10 @@ final class Janitor {
     }
 
     void tick() {
+        auditor.watchChange();
         if (!onDuty()) {
             strays.clear();
-            auditor.rest();
+            auditor.retain(Set.of());
             return;
         }
         auditor.tick();

@@ -17,6 +17,7 @@ import dev.tarn.proto.RegionSample;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Trouble;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.LogNodes;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * How the whole cluster stands. Servers are never asked: each region's active controller has their reports already.
@@ -38,8 +40,8 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
 
     /** Never fails: a node that doesn't answer is shown as such. */
     public static CompletableFuture<Overview> gather(TarnClient client) {
-        ClusterConfig cluster = client.cluster();
         Admin admin = client.admin();
+        ClusterConfig cluster = withRecordedLogNodes(client.cluster(), admin.state());
         Map<String, NodeReport> reports = new ConcurrentHashMap<>();
         CompletableFuture<?>[] calls = cluster.nodes().stream()
                 .filter(node -> node.role() != Role.SERVER)
@@ -49,6 +51,20 @@ public record Overview(ClusterConfig cluster, ClusterState state, Map<String, No
                         .thenAccept(report -> reports.put(node.name(), report)))
                 .toArray(CompletableFuture[]::new);
         return CompletableFuture.allOf(calls).handle((_, _) -> new Overview(cluster, admin.state(), reports));
+    }
+
+    /** A gateway may have read its cluster file before the log nodes were replaced. */
+    private static ClusterConfig withRecordedLogNodes(ClusterConfig file, ClusterState state) {
+        LogNodes logNodes = new LogNodes(file);
+        logNodes.follow(state.getMembers());
+        List<NodeConfig> nodes = Stream.concat(
+                        file.nodes().stream()
+                                .filter(node -> node.role() != Role.LOG
+                                        || logNodes.get().contains(node)),
+                        logNodes.get().stream().filter(node -> file.regions().contains(node.region())))
+                .distinct()
+                .toList();
+        return new ClusterConfig(file.id(), nodes, file.security(), file.kafka(), file.votersPerRegion());
     }
 
     /** Takes milliseconds in a large cluster, so keep it off the client's threads. */

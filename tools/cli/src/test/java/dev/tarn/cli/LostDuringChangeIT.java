@@ -13,6 +13,7 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.status.Overview;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,10 +93,18 @@ class LostDuringChangeIT {
             writeEveryKey(client);
             assertThat(after.start(List.of(after.node("west-log-2")), Duration.ofMinutes(2)))
                     .isEmpty();
+            // The retired node comes back too, with the file that it had.
+            ClusterFile.write(cluster.tarn.file(), six);
+            assertThat(grown.start(List.of(grown.node("west-log-1")), Duration.ofMinutes(2)))
+                    .isEmpty();
+            ClusterFile.write(cluster.tarn.file(), renewed);
             awaitDone(renewed);
 
             grown.kill(grown.nodes(node -> node.name().endsWith("-log-1")));
             writeEveryKey(idle);
+            assertThat(Overview.gather(idle).join().cluster().nodes(Role.LOG))
+                    .extracting(NodeConfig::name)
+                    .containsExactlyInAnyOrder("east-log-2", "central-log-2", "west-log-2");
             Path rows = Files.writeString(dir.resolve("rows.csv"), "id,name\n1,a\n");
             cluster.tarn.tarn("dataset", "create", "late", "--key", "id", "--partitions", "2");
             cluster.tarn.tarn("push", "late", rows.toString(), "--as-of", "1s");
@@ -117,7 +126,7 @@ class LostDuringChangeIT {
         return opened;
     }
 
-    /** As the runbook says. A controller that has just come on duty may not have counted yet. */
+    /** As the runbook says. The controllers take a moment to hear of the change. */
     private void awaitDone(ClusterConfig file) throws Exception {
         soon().during(Duration.ofSeconds(5)).until(() -> cluster.metric(MOVING) == 0);
         try (Admin kafka = new KafkaClients(file).admin()) {

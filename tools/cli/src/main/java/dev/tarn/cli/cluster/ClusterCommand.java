@@ -71,7 +71,7 @@ public final class ClusterCommand {
                         "The cluster file " + difference.get() + ". If that is intended, confirm it (--confirm)");
             }
             // Addresses are recorded too, though files may differ in them.
-            if (!members.equals(admin.state().getMembers())) {
+            if (confirmed && !members.equals(admin.state().getMembers())) {
                 await(admin.submit(dev.tarn.proto.Command.newBuilder()
                         .setSetMembers(members)
                         .build()));

@@ -17,12 +17,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks the controllers whether a node may start. A whole cluster starts with none to ask, and by then a log node could
  * have changed Kafka's quorum. So a log node keeps a note of the members, and goes by that.
  */
 final class Enrolment {
+    private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
     private static final long TIMEOUT_MS = 2_000;
 
     /** A controller may lack the latest change, or not yet know that a server has left its old address. */
@@ -45,8 +48,13 @@ final class Enrolment {
     void require() throws InterruptedException {
         try (NettyTransport transport = new NettyTransport(cluster, 1)) {
             for (int attempt = 1; ; attempt++) {
-                Optional<String> refusal = ask(transport)
-                        .map(result -> Optional.of(result.getRefusal()).filter(reason -> !reason.isEmpty()))
+                Optional<CheckInResult> answer = ask(transport);
+                if (isRetired(answer.map(CheckInResult::getMembers).orElseGet(note::read))) {
+                    LOG.warn("{} is retired, and starts only to hand over its copies and its vote", node.name());
+                    return;
+                }
+                Optional<String> refusal = answer.map(
+                                result -> Optional.of(result.getRefusal()).filter(reason -> !reason.isEmpty()))
                         .orElseGet(this::refusalByNote);
                 if (refusal.isEmpty()) {
                     return;
@@ -57,6 +65,14 @@ final class Enrolment {
                 Thread.sleep(PAUSE);
             }
         }
+    }
+
+    /** Such a log node may have the only copy of a write, and no cluster file that names it can agree with the record. */
+    private boolean isRetired(Members recorded) {
+        return note.read().getLogRegionsCount() > 0
+                && recorded.getLogNodesCount() > 0
+                && recorded.getLogNodesList().stream()
+                        .noneMatch(member -> member.getName().equals(node.name()));
     }
 
     private Optional<String> refusalByNote() {
