@@ -45,7 +45,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +82,9 @@ public final class BrokerNode implements RunningNode {
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
 
     private volatile @Nullable KafkaRunner runner;
+    /** Their addresses. Those of the cluster file may all be retired in time. */
+    private volatile List<String> recordedServers = List.of();
+
     private volatile boolean closed;
 
     private BrokerNode(ClusterConfig cluster, NodeConfig node, Executor syncs) throws IOException {
@@ -140,20 +142,18 @@ public final class BrokerNode implements RunningNode {
                 .map(NodeConfig::address)
                 .distinct()
                 .toList();
-        // Those of the cluster file may all be retired in time.
-        AtomicReference<List<String>> recorded = new AtomicReference<>(List.of());
         StateFollower follower = new StateFollower(
                 transport.loop(),
                 transport,
-                () -> Stream.concat(sources.stream(), recorded.get().stream())
+                () -> Stream.concat(sources.stream(), recordedServers.stream())
                         .distinct()
                         .toList(),
                 ControlFold.EMPTY);
         follower.addListener(state -> {
             roster.follow(state.getMembers());
-            recorded.set(state.getServersMap().values().stream()
+            recordedServers = state.getServersMap().values().stream()
                     .map(Server::getAddress)
-                    .toList());
+                    .toList();
         });
         follower.start();
         return follower::state;

@@ -184,7 +184,7 @@ final class Judge {
     private Optional<KnownBroker> standIn() {
         List<KnownBroker> all = roster.voterList().getVotersList();
         List<KnownBroker> away = all.stream()
-                .filter(voter -> !reports.containsKey(voter(voter)) || !remembers(reports.get(voter(voter))))
+                .filter(voter -> names(List.of(voter(voter)), Judge::remembers).isEmpty())
                 .toList();
         // Any of them may know of a later change of the voters.
         List<NodeConfig> elsewhere = Stream.concat(

@@ -54,15 +54,18 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
 
     static VoterList describe(VoterSet voters, long offset) {
         VoterList.Builder list = VoterList.newBuilder().setOffset(Math.max(0, offset));
-        voters.voterKeys().stream().sorted(Comparator.comparing(ReplicaKey::id)).forEach(voter -> {
-            InetSocketAddress address =
-                    voters.listeners(voter.id()).address(LISTENER).orElseThrow();
-            list.addVoters(KnownBroker.newBuilder()
-                    .setId(voter.id())
-                    .setDirectoryId(voter.directoryId().orElse(Uuid.ZERO_UUID).toString())
-                    .setHost(address.getHostString())
-                    .setPort(address.getPort() - NodeConfig.QUORUM_PORT));
-        });
+        voters.voterKeys().stream()
+                .sorted(Comparator.comparingInt(ReplicaKey::id))
+                .forEach(voter -> {
+                    InetSocketAddress address =
+                            voters.listeners(voter.id()).address(LISTENER).orElseThrow();
+                    list.addVoters(KnownBroker.newBuilder()
+                            .setId(voter.id())
+                            .setDirectoryId(
+                                    voter.directoryId().orElse(Uuid.ZERO_UUID).toString())
+                            .setHost(address.getHostString())
+                            .setPort(address.getPort() - NodeConfig.QUORUM_PORT));
+                });
         return list.build();
     }
 
@@ -118,7 +121,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      */
     void followLeader(NodeConfig leader, int epoch) {
         if (epoch() < epoch && !votes()) {
-            var unused = ask(RaftUtil.singletonBeginQuorumEpochRequest(
+            var _ = ask(RaftUtil.singletonBeginQuorumEpochRequest(
                     METADATA, clusterId, epoch, KafkaLayout.brokerId(leader), endpoints(leader), self));
         }
     }
@@ -129,7 +132,7 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
      */
     void overtake(int epoch) {
         if (epoch() < epoch && raft.leaderAndEpoch().isLeader(self.id())) {
-            var unused = ask(RaftUtil.singletonVoteRequest(METADATA, clusterId, epoch, self, self, 0, 0, true));
+            var _ = ask(RaftUtil.singletonVoteRequest(METADATA, clusterId, epoch, self, self, 0, 0, true));
         }
     }
 

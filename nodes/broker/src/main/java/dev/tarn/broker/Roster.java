@@ -63,7 +63,7 @@ final class Roster {
         heard = reports.stream()
                 .filter(Judge::remembers)
                 .max(Comparator.comparing(DiskReport::hasLeadsEpoch)
-                        .thenComparing(report -> report.getVoters().getOffset()))
+                        .thenComparingLong(report -> report.getVoters().getOffset()))
                 .map(DiskReport::getVoters)
                 .orElse(VoterList.getDefaultInstance());
         if (kafka.get().isEmpty()) {

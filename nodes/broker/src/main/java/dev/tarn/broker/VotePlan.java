@@ -40,7 +40,7 @@ record VotePlan(List<Seat> seats) {
     Optional<Seat> next() {
         Multiset<String> votes = regions(where(Seat::votes));
         boolean allVote = where(Seat::wanted).stream().allMatch(Seat::votes);
-        Comparator<Seat> fewestVotes = Comparator.comparing(seat -> votes.count(seat.region()));
+        Comparator<Seat> fewestVotes = Comparator.comparingInt(seat -> votes.count(seat.region()));
         Comparator<Seat> leastUse = Comparator.comparing(Seat::caughtUp).thenComparing(fewestVotes.reversed());
         Stream<Seat> forward = allVote
                 ? where(seat -> seat.votes() && !seat.wanted() && !seat.willing()).stream()

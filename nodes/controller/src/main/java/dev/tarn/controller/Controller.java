@@ -285,7 +285,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             } else if (States.upgraded(state())) {
                 // The control log may need more copies in sync than it has. Only a controller with a term would see
                 // that.
-                var unused = admin.repair(Topic.CONTROL);
+                var _ = admin.repair(Topic.CONTROL);
             }
         });
     }
