@@ -1,12 +1,15 @@
-# W11: a MULTI with TARN.SCORE mixes versions
+# W11: a MULTI with TARN.SCORE mixed versions
 
 **Found by** a tester, a model: report clients.md.
 
-**How it showed.** During a swap one `EXEC` gave answers of two versions, and went backward.
+**How it showed.** One `EXEC` gave versions 3, 3, 2, 2 during a swap.
 
-**Cause, as reported.** `RedisRead.alike` drops only projections, so `RedisReads.run` sends a batch-get of its own for each
-score.
+**Cause.** Each score was a batch-get of its own, beside the others.
 
-**Open.** No fix has been tried.
+**Fix.** A transaction whose views of a dataset differ reads whole rows once, and the gateway scores them.
 
-**Test.** `RedisAnswersTest.aTransactionWithAScoreReadsOneVersion` is expected to fail.
+**Options.** Repeating until the versions agree would still let a key go backward between two of its reads.
+
+**Cost.** Such a transaction fetches whole rows.
+
+**Test.** `RedisAnswersTest.aTransactionWithAScoreReadsOneVersion`.

@@ -11,3 +11,7 @@ drops the time of creation.
 **Open.** No fix has been tried.
 
 **Test.** Two tests in the Python client's `test_feast_writes.py` are expected to fail.
+
+**Fixed: the threads.** A view's session is made under a lock before the write, and kept while any write runs (see W45). Its test
+passes now. **Still open: the late row.** The order column is one 64-bit number, the event time in microseconds, so it has no room
+for `created_timestamp`; the views that exist are ordered by it already.

@@ -182,3 +182,13 @@ def test_many_tasks_share_a_bounded_number_of_connections_and_a_cancelled_one_sp
 
     assert asyncio.run(read()) == [{"n": 2}] * 500
     assert server.connections <= 101
+
+
+def test_a_farewell_after_an_answer_is_not_taken_for_it(server: Server, connect: Callable[..., Run]) -> None:
+    refusal = b'{"error":{"code":"OVERLOADED","message":"No room"}}'
+    farewell = b"HTTP/1.1 429 Too Many Requests\r\ncontent-length: %d\r\n\r\n%b" % (len(refusal), refusal)
+    server.script = [[ok(1) + farewell], [ok(2)]]
+    run = connect(server.url)
+    run("delete", 1)
+    assert run("get", 1).value == {"n": 2}
+    assert server.connections == 2

@@ -31,7 +31,6 @@ def url(listener: socket.socket) -> str:
     return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H29")
 def test_callers_with_deadlines_leave_a_frozen_gateway(frozen: socket.socket, healthy: Server) -> None:
     async def read() -> None:
         async with tarn.AsyncClient([url(frozen), healthy.url]) as client:
@@ -43,7 +42,6 @@ def test_callers_with_deadlines_leave_a_frozen_gateway(frozen: socket.socket, he
     assert healthy.heads, "No read went to the healthy gateway"
 
 
-@pytest.mark.xfail(strict=True, raises=tarn.OutcomeUnknownError, reason="H30")
 def test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used(
     frozen: socket.socket, healthy: Server, monkeypatch: pytest.MonkeyPatch
 ) -> None:

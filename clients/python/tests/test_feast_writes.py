@@ -1,7 +1,6 @@
 """The online store's writes, against a mock."""
 
 import json
-import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -18,14 +17,15 @@ import tarn
 from tarn.feast import TarnOnlineStore
 
 NOON = datetime(2030, 1, 1, 12, tzinfo=timezone.utc)
-CONFIG: Any = SimpleNamespace(project="p", entity_key_serialization_version=3)
+OPTIONS = SimpleNamespace(gateways=["http://east.invalid"], password_file=None, ca_file=None)
+CONFIG: Any = SimpleNamespace(project="p", entity_key_serialization_version=3, online_store=OPTIONS)
 VIEW = SimpleNamespace(name="stats")
 
 
 class LaggingGateway:
     """A read shows only the writes that its session's token names. The latest event wins, then the latest write."""
 
-    def __init__(self, concurrent_writes: int = 1) -> None:
+    def __init__(self, concurrent_writes: int) -> None:
         self.together = threading.Barrier(concurrent_writes)
         self.lock = threading.Lock()
         self.writes: list[Any] = []
@@ -35,7 +35,7 @@ class LaggingGateway:
         seen = json.loads(body.get("session") or "[]")
         if "writes" in body:
             with suppress(threading.BrokenBarrierError):
-                self.together.wait(10)
+                self.together.wait(1)
             with self.lock:
                 seen += range(len(self.writes), len(self.writes) + len(body["writes"]))
                 self.writes += body["writes"]
@@ -49,11 +49,6 @@ class LaggingGateway:
 
 
 class Store(TarnOnlineStore):
-    def __init__(self, gateway: LaggingGateway) -> None:
-        super().__init__()
-        http = httpx.Client(transport=httpx.MockTransport(gateway))
-        self._clients[os.getpid()] = tarn.Client("http://east.invalid", http=http)
-
     def write(self, user: int, clicks: int, created: datetime | None = None) -> None:
         self.online_write_batch(
             CONFIG, VIEW, [(entity(user), {"clicks": Value(int64_val=clicks)}, NOON, created)], None
@@ -69,20 +64,30 @@ def entity(user: int) -> Any:
 
 
 @pytest.fixture(autouse=True)
-def writes_stay_recent(monkeypatch: pytest.MonkeyPatch) -> None:
+def gateway(monkeypatch: pytest.MonkeyPatch) -> LaggingGateway:
+    lagging = LaggingGateway(concurrent_writes=1)
+    http = httpx.Client(transport=httpx.MockTransport(lagging))
     monkeypatch.setattr("tarn.feast._FRESH_S", 3600)
+    monkeypatch.setattr("tarn.feast._links", {}, raising=False)
+    monkeypatch.setattr("tarn.feast.Client", lambda urls, credentials: tarn.Client(urls, http=http))
+    return lagging
+
+
+def test_a_process_reads_through_one_store_what_it_has_just_written_through_another() -> None:
+    Store().write(1, 10)
+    assert Store().clicks(1) == [10]
 
 
 def test_a_process_reads_what_it_has_just_written() -> None:
-    store = Store(LaggingGateway())
+    store = Store()
     store.write(1, 10)
     store.write(2, 20)
     assert store.clicks(1, 2, 3) == [10, 20, None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
-def test_a_process_reads_what_all_its_threads_have_just_written() -> None:
-    store = Store(LaggingGateway(concurrent_writes=2))
+def test_a_process_reads_what_all_its_threads_have_just_written(gateway: LaggingGateway) -> None:
+    gateway.together = threading.Barrier(2)
+    store = Store()
     with ThreadPoolExecutor(2) as threads:
         list(threads.map(store.write, [1, 2], [10, 20]))
     assert store.clicks(1, 2) == [10, 20]
@@ -90,14 +95,7 @@ def test_a_process_reads_what_all_its_threads_have_just_written() -> None:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
 def test_a_late_row_does_not_replace_its_correction() -> None:
-    store = Store(LaggingGateway())
+    store = Store()
     store.write(1, 12, created=NOON + timedelta(hours=2))
     store.write(1, 10, created=NOON + timedelta(hours=1))
     assert store.clicks(1) == [12]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45")
-def test_a_process_reads_what_it_has_just_written_through_another_store() -> None:
-    gateway = LaggingGateway()
-    Store(gateway).write(1, 10)
-    assert Store(gateway).clicks(1) == [10]

@@ -1,5 +1,6 @@
 """Which gateway to ask, and when it is safe to ask another."""
 
+import asyncio
 import json
 import time
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,7 @@ from ._http import Address, NoAnswerError, Response
 
 # These say nothing against the gateway's next answer.
 _PASSING = ("OVERLOADED", "SESSION_AHEAD")
+_SILENCE_S = 1.0
 _SHORTEST_REST_S = 2.0
 _LONGEST_REST_S = 60.0
 
@@ -20,6 +22,9 @@ class _Gateway:
     address: Address
     rest_s: float = 0.0
     rests_until: float = 0.0
+    answered: float = 0.0
+    # When the first call began that was cancelled with no answer to anyone since.
+    silent_since: float | None = None
 
     def rest(self, seconds: float) -> None:
         self.rest_s = seconds
@@ -36,6 +41,7 @@ class Attempt:
     started: float = field(default_factory=lambda: time.monotonic())
 
     def read(self, response: Response) -> list[Document]:
+        self.gateway.answered, self.gateway.silent_since = time.monotonic(), None
         try:
             if response.status // 100 == 2:
                 replies = self.request.replies(response.content)
@@ -58,19 +64,31 @@ class Attempt:
         return self
 
     def __exit__(self, kind: object, failure: BaseException | None, trace: object) -> bool:
+        if isinstance(failure, asyncio.CancelledError):
+            self._count_silence()
         if isinstance(failure, NoAnswerError):
             code = "OUTCOME_UNKNOWN" if failure.maybe_sent and self.request.writes else "UNAVAILABLE"
             failure = _Failed(code, f"No answer from {self.gateway.address.url}: {failure}", failure.maybe_sent)
         if not isinstance(failure, _Failed):
             return False
-        # A gateway that fails slowly is left alone for longer, so that trying it again costs a tenth of the time.
-        rest_s = min(max(10 * (time.monotonic() - self.started), _SHORTEST_REST_S), _LONGEST_REST_S)
-        self.gateway.rest(0 if failure.code in _PASSING else rest_s)
+        self.gateway.rest(0 if failure.code in _PASSING else self._rest_s())
         # A write that is sent twice could land after a newer one.
         if self.request.writes and failure.maybe_taken:
             raise OutcomeUnknownError(failure.code, failure.message) from None
         self.failures.append(TarnError(failure.code, failure.message))
         return True
+
+    def _count_silence(self) -> None:
+        """Callers whose deadlines are shorter than the client's timeout would never see a frozen gateway fail."""
+        gateway = self.gateway
+        if gateway.silent_since is None:
+            gateway.silent_since = max(self.started, gateway.answered)
+        if time.monotonic() - gateway.silent_since >= _SILENCE_S:
+            gateway.rest(self._rest_s())
+
+    def _rest_s(self) -> float:
+        """A gateway that fails slowly is left alone for longer, so that trying it again costs a tenth of the time."""
+        return min(max(10 * (time.monotonic() - self.started), _SHORTEST_REST_S), _LONGEST_REST_S)
 
 
 class _Failed(TarnError):

@@ -79,6 +79,10 @@ class _Answer:
         self.on_body = self._pieces.append
         self._parser = httptools.HttpResponseParser(self)
 
+    def on_message_begin(self) -> None:
+        if self._status:
+            raise ConnectionError("A second response")
+
     def on_message_complete(self) -> None:
         self._status = self._parser.get_status_code()
         self.keep_alive = self._parser.should_keep_alive()
@@ -90,7 +94,10 @@ class _Answer:
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            raise ConnectionError(f"Not HTTP: {error}") from None
+            if not self._status:
+                raise ConnectionError(f"Not HTTP: {error}") from None
+            # What follows the answer, such as a gateway's farewell, is not about this request.
+            self.keep_alive = False
         if not self._status:
             return None
         content = b"".join(self._pieces)
@@ -269,6 +276,8 @@ class AsyncConnections(_Pool[_Stream]):
             if time.monotonic() >= deadline:
                 raise NoAnswerError(TimeoutError("No connection came free"), maybe_sent=False)
             connection = self._take(address) or await self._connect(address)
+            if not connection.is_open():
+                raise NoAnswerError(ConnectionError("The connection was turned away"), maybe_sent=False)
             try:
                 return await connection.exchange(request, answer, self._timeout_s)
             except OSError as error:

@@ -6,10 +6,12 @@ encoding of its value, so every type comes back exactly.
 
 import asyncio
 import os
+import threading
 import time
 from binascii import a2b_base64
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
@@ -85,15 +87,52 @@ class _RequestRegistry:
 _gathering: ContextVar[_Gathering | None] = ContextVar("gathering", default=None)
 
 
+@dataclass
+class _Writes:
+    session: Session[Any]
+    running: int = 0
+    ended: float = 0.0
+
+
+class _Link:
+    """A process's client of one cluster, and its recent writes. Each FeatureStore makes an online store of its own."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self._lock = threading.Lock()
+        self._written: dict[str, _Writes] = {}
+
+    @contextmanager
+    def writing(self, name: str) -> Iterator[Session[Any]]:
+        with self._lock:
+            writes = self._written[name] = self._recent(name) or _Writes(self.client.records(name).session())
+            writes.running += 1
+        try:
+            yield writes.session
+        finally:
+            with self._lock:
+                writes.ended = time.monotonic()
+                writes.running -= 1
+
+    def reader(self, name: str) -> Any:
+        """It shows what this process has just written."""
+        dataset, writes = self.client.records(name), self._recent(name)
+        return dataset.session(writes.session.token) if writes else dataset
+
+    def forget(self, name: str) -> None:
+        self._written.pop(name, None)
+
+    def _recent(self, name: str) -> _Writes | None:
+        writes = self._written.get(name)
+        return writes if writes and (writes.running or time.monotonic() - writes.ended < _FRESH_S) else None
+
+
+_links: dict[tuple[object, ...], _Link] = {}
+
+
 class TarnOnlineStore(OnlineStore):
     def __init__(self) -> None:
-        self._clients: dict[int, Client] = {}
-        self._written: dict[str, tuple[Session[Any], float]] = {}
         self._stored_views: set[tuple[str, str]] = set()
-
-    def __getstate__(self) -> dict[str, Any]:
-        """Feast's compute engines send the store to their workers."""
-        return {"_clients": {}, "_written": {}, "_stored_views": set()}
 
     @property
     def async_supported(self) -> SupportedAsyncMethods:
@@ -117,13 +156,11 @@ class TarnOnlineStore(OnlineStore):
     def online_write_batch(
         self, config: RepoConfig, table: Any, data: list[Any], progress: Callable[[int], Any] | None
     ) -> None:
-        name = _dataset(config, table)
-        session = self._recent_session(name) or self._client(config).records(name).session()
-        for puts in _batches(config, data):
-            _write(session, puts)
-            self._written[name] = session, time.monotonic()
-            if progress:
-                progress(len(puts))
+        with self._link(config).writing(_dataset(config, table)) as session:
+            for puts in _batches(config, data):
+                _write(session, puts)
+                if progress:
+                    progress(len(puts))
 
     def online_read(
         self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
@@ -158,11 +195,6 @@ class TarnOnlineStore(OnlineStore):
     ) -> Any:
         return await self._gather(False, config, features, entity_rows, _RequestRegistry(registry), *args, **kwargs)
 
-    async def close(self) -> None:
-        if client := self._clients.pop(os.getpid(), None):
-            self._written.clear()
-            client.close()
-
     def _is_one_stored_view(self, config: RepoConfig, features: Any) -> bool:
         """A view that is computed on demand may draw on many, and is never read itself."""
         if not isinstance(features, list):
@@ -185,53 +217,42 @@ class TarnOnlineStore(OnlineStore):
             await asyncio.to_thread(self._fetch, config, reads)
 
     def _fetch(self, config: RepoConfig, reads: list[_Read]) -> None:
-        client = self._client(config)
+        link = self._link(config)
         self._stored_views.update((config.project, read.view.name) for read in reads)
         for call in _calls(reads):
-            gets = [(self._reader(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
-            for (read, _), batch in zip(call, client.get_many(gets), strict=True):
+            gets = [(link.reader(_dataset(config, read.view)), keys, [_TIME, *read.features]) for read, keys in call]
+            for (read, _), batch in zip(call, link.client.get_many(gets), strict=True):
                 read.rows.extend([_row(record, read.features) for record in batch.values])
-
-    def _reader(self, config: RepoConfig, view: Any) -> Any:
-        """It shows what this process has just written."""
-        dataset = self._client(config).records(_dataset(config, view))
-        written = self._recent_session(_dataset(config, view))
-        return dataset.session(written.token) if written else dataset
-
-    def _recent_session(self, name: str) -> Session[Any] | None:
-        session, when = self._written.get(name, (None, 0.0))
-        return session if time.monotonic() - when < _FRESH_S else None
 
     def _define(self, config: RepoConfig, view: Any) -> None:
         fields = [{"name": _KEY, "type": "bytes"}, {"name": _TIME, "type": "long"}]
         features = [{"name": feature.name, "type": ["null", "bytes"]} for feature in view.features]
         schema = {"type": "record", "name": "Features", "fields": fields + features}
-        dataset = self._client(config).records(_dataset(config, view))
+        dataset = self._link(config).client.records(_dataset(config, view))
         dataset.define([_KEY], schema, order_by=_TIME, partitions=config.online_store.partitions)
 
     def _delete(self, config: RepoConfig, view: Any) -> None:
-        self._written.pop(_dataset(config, view), None)
+        self._link(config).forget(_dataset(config, view))
         try:
-            self._client(config).records(_dataset(config, view)).drop()
+            self._link(config).client.records(_dataset(config, view)).drop()
         except TarnError as error:
             if error.code != "NOT_FOUND":
                 raise
 
     def _for_each(self, config: RepoConfig, step: Callable[[RepoConfig, Any], None], views: Sequence[Any]) -> None:
-        self._client(config)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda view: step(config, view), views))
 
-    def _client(self, config: RepoConfig) -> Client:
+    def _link(self, config: RepoConfig) -> _Link:
         """A forked process, such as a worker of the feature server, must not share its parent's connections."""
-        if os.getpid() not in self._clients:
-            options = config.online_store
+        options = config.online_store
+        key = os.getpid(), options.password_file, options.ca_file, *options.gateways
+        if key not in _links:
             if (options.password_file is None) != (options.ca_file is None):
                 raise ValueError("Give both password_file and ca_file, or neither")
             credentials = options.password_file and Credentials(options.password_file, options.ca_file)
-            self._written = {}
-            self._clients = {os.getpid(): Client(options.gateways, credentials=credentials)}
-        return self._clients[os.getpid()]
+            _links.setdefault(key, _Link(Client(options.gateways, credentials=credentials)))
+        return _links[key]
 
 
 def _finish(work: Coroutine[Any, Any, T]) -> T:

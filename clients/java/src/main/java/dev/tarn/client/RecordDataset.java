@@ -5,6 +5,7 @@ import static dev.tarn.client.TarnClient.await;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
@@ -209,7 +210,10 @@ public final class RecordDataset {
                 .toList();
         Function<Dataset, List<Write>> encoder = dataset -> {
             DatasetCodec codec = codec(dataset);
-            return copy.stream().map(write -> write.encoder.apply(codec)).toList();
+            return copy.stream()
+                    .map(write -> write.encoder.apply(codec))
+                    .map(new Write.Room(Limits.REQUEST_BYTES)::take)
+                    .toList();
         };
         return writer.write(name, schemas, encoder, session);
     }

@@ -14,6 +14,22 @@ import java.time.Instant;
 
 /** One change to one key, in stored form. */
 public final class Write {
+    /** Refuses a batch as soon as it is too large. Defaults can make rows thousands of times the size of their input. */
+    public static final class Room {
+        private final long maxBytes;
+        private long bytes;
+
+        public Room(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        public Write take(Write write) {
+            bytes += write.record.getSerializedSize();
+            Limits.check("The size in bytes of a request's writes so far", bytes, maxBytes);
+            return write;
+        }
+    }
+
     private final StreamRecord record;
 
     private Write(byte[] key, StreamRecord.Builder change) {

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -23,13 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's connection in either protocol. It takes turns: answer what is waiting, send that, go on. So replies keep
- * their order, and a client that doesn't read stops being read. Everything runs on the channel's event loop.
+ * their order, and a client that doesn't read stops being read, once it has sent as much as one request may have. Everything runs on the channel's event loop.
  *
  * @param <R> a decoded request
  */
 abstract class Connection<R> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_WAITING = 1000;
+    /** What a decoded request takes beyond its bytes. */
+    private static final int REQUEST_OVERHEAD_BYTES = 192;
+    /** A client that takes no reply for this long may be sending its whole pipeline first, as redis-py does. */
+    private static final long READ_AHEAD_AFTER_MS = 200;
     /** How long a connection that the gateway has ended stays open for the client to take the last reply. */
     private static final long LINGER_MS = 1000;
 
@@ -64,6 +69,7 @@ abstract class Connection<R> {
     /** No more requests are taken, and the connection ends once those before are answered. */
     private boolean ending;
 
+    private boolean readsAhead;
     private boolean inputEnded;
     private @Nullable Stopping stopping;
     private @Nullable TarnException refusal;
@@ -123,8 +129,9 @@ abstract class Connection<R> {
     final void receive(R request) {
         if (!ending) {
             waiting.add(request);
-            sizes.add(partialBytes);
-            waitingBytes += partialBytes;
+            long size = partialBytes + (waiting.size() > MAX_WAITING ? REQUEST_OVERHEAD_BYTES : 0);
+            sizes.add(size);
+            waitingBytes += size;
             partialBytes = 0;
             if (waiting.size() == MAX_WAITING) {
                 channel.config().setAutoRead(false);
@@ -158,7 +165,7 @@ abstract class Connection<R> {
         }
         boolean hasRoom = requestMemory.tryHold(inputBytes());
         if (turn != Turn.READING) {
-            channel.config().setAutoRead(hasRoom && waiting.isEmpty());
+            channel.config().setAutoRead(hasRoom && (waiting.isEmpty() || mayReadAhead()));
         } else if (!waiting.isEmpty()) {
             turn = Turn.ANSWERING;
             answer(waiting).whenCompleteAsync(this::send, channel.eventLoop());
@@ -173,6 +180,10 @@ abstract class Connection<R> {
                         .thenAccept(this::afterWaitForRoom);
             }
         }
+    }
+
+    private boolean mayReadAhead() {
+        return readsAhead && inputBytes() < resources.limits.requestBytes();
     }
 
     private void afterWaitForRoom(boolean granted) {
@@ -205,7 +216,12 @@ abstract class Connection<R> {
         }
         requestMemory.tryHold(inputBytes());
         replyMemory.hold(reply.readableBytes());
-        channel.writeAndFlush(reply).addListener(sent -> {
+        ChannelFuture sending = channel.writeAndFlush(reply);
+        if (!sending.isDone()) {
+            channel.eventLoop().schedule(() -> readAheadUnless(sending), READ_AHEAD_AFTER_MS, TimeUnit.MILLISECONDS);
+        }
+        sending.addListener(sent -> {
+            readsAhead = false;
             waitingSinceNanos = System.nanoTime();
             turn = Turn.READING;
             replyMemory.hold(0);
@@ -215,6 +231,13 @@ abstract class Connection<R> {
                 channel.close();
             }
         });
+    }
+
+    private void readAheadUnless(ChannelFuture sending) {
+        if (!sending.isDone()) {
+            readsAhead = true;
+            advance();
+        }
     }
 
     /** Input is drained until the client closes, because closing on unread bytes would reset it and lose the reply. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Scores;
 import dev.tarn.client.Session;
+import dev.tarn.client.Write;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
@@ -66,7 +67,12 @@ record HttpCalls(Datasets datasets) {
         int count = writes.size();
         Session session = session(body);
         return datasets.write(
-                        dataset, codec -> each("writes", writes, write -> JsonWrites.parse(write, codec)), session)
+                        dataset,
+                        codec -> {
+                            Write.Room room = new Write.Room(GatewayLimits.DEFAULT.requestBytes());
+                            return each("writes", writes, write -> room.take(JsonWrites.parse(write, codec)));
+                        },
+                        session)
                 .thenApply(saved -> out -> {
                     out.writeStartObject();
                     out.writeNumberField("saved", count);

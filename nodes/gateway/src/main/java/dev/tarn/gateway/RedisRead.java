@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Scores;
@@ -12,10 +13,14 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Names;
 import dev.tarn.records.Types;
 import dev.tarn.records.ValueReader;
+import dev.tarn.records.ViewFunction;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +44,27 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
             return result.values().get(index);
         }
 
+        /** An old name stands for its renamed field, as in a write. */
+        List<String> spell(List<String> names) {
+            return value() == null
+                    ? names
+                    : names.stream()
+                            .map(name -> Optional.ofNullable(Names.find(reader.schema(), name))
+                                    .map(Schema.Field::name)
+                                    .orElse(name))
+                            .toList();
+        }
+
+        /** Of a whole row: what a server would have answered for the view. */
+        Found as(View view) {
+            byte[] row = value();
+            ViewFunction function = DatasetCodec.of(result.dataset()).view(view);
+            List<byte @Nullable []> one =
+                    Collections.singletonList(row == null ? null : function.apply(ByteBuffer.wrap(row)));
+            return new Found(
+                    new ReadResult<>(one, result.version(), result.lagMs(), result.dataset()), 0, reader, session);
+        }
+
         boolean isBytes() {
             return DatasetCodec.of(result.dataset()).isBytes();
         }
@@ -51,8 +77,7 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     static RedisRead parse(RedisCommand command) {
         return switch (command.name()) {
             case "GET" -> one(command.only(), null, RedisRead::whole);
-            case "MGET" ->
-                all(command, found -> found.stream().map(RedisRead::whole).toList());
+            case "MGET" -> all(command, found -> rendered(found, RedisRead::whole));
             case "EXISTS" ->
                 all(
                         command,
@@ -74,13 +99,23 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         };
     }
 
-    /** The same reads without projections if these differ, so that a dataset's keys share one batch-get and version. */
+    /** The same reads of whole rows if their views differ, so that a dataset's keys share one batch-get and version. */
     static List<RedisRead> alike(List<RedisRead> reads) {
         SetMultimap<String, Optional<View>> views = HashMultimap.create();
         reads.forEach(read -> read.keys.forEach(key -> views.put(key.dataset(), Optional.ofNullable(read.view))));
         return reads.stream()
-                .map(read -> views.get(read.keys.getFirst().dataset()).size() > 1 ? read.withoutProjection() : read)
+                .map(read -> views.get(read.keys.getFirst().dataset()).size() > 1 ? read.ofWholeRows() : read)
                 .toList();
+    }
+
+    private RedisRead ofWholeRows() {
+        return view instanceof View.Score score
+                ? new RedisRead(
+                        keys,
+                        null,
+                        found -> reply.apply(
+                                found.stream().map(row -> row.as(score)).toList()))
+                : withoutProjection();
     }
 
     boolean isProjection() {
@@ -109,7 +144,8 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         return one(
                 command.bytes(0),
                 new View.Fields(names),
-                found -> reply.apply(names.stream().map(fields(found)::get).toList()));
+                found -> reply.apply(
+                        found.spell(names).stream().map(fields(found)::get).toList()));
     }
 
     private static RedisRead score(RedisCommand command) {
@@ -141,8 +177,13 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
                     "session",
                     first.session().token(),
                     name,
-                    found.stream().map(each).toList());
+                    rendered(found, each));
         });
+    }
+
+    /** Each as it is written, so that the limit on a reply stops the rest. JSON can be far larger than a stored row. */
+    private static List<@Nullable Object> rendered(List<Found> found, Function<Found, @Nullable Object> each) {
+        return Lists.<Found, @Nullable Object>transform(found, each::apply);
     }
 
     private static String type(Found found) {

@@ -40,10 +40,11 @@ final class RedisReplies implements AutoCloseable {
         try {
             resp.write(reply);
             outcomes.add(reply instanceof TarnException failure ? failure : null);
-        } catch (TarnException tooLarge) {
+        } catch (RuntimeException e) {
+            TarnException failure = TarnException.from(e);
             out.truncate(start);
-            resp.write(tooLarge);
-            outcomes.add(tooLarge);
+            resp.write(failure);
+            outcomes.add(failure);
         }
     }
 

@@ -64,6 +64,7 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
                                 codec.isBytes()
                                         ? pair.getLast()
                                         : codec.values().fromJson(Json.parse(pair.getLast()))))
+                        .map(new Write.Room(GatewayLimits.DEFAULT.requestBytes())::take)
                         .toList());
     }
 
@@ -94,11 +95,12 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
     private CompletableFuture<Object> clearFields(
             RedisCommand command, RedisKey key, List<String> names, Found found, long ageMs) {
         if (found.value() != null) {
-            long present =
-                    names.stream().filter(RedisRead.fields(found)::containsKey).count();
-            List<String> known = names.stream()
+            List<String> known = found.spell(names).stream()
                     .filter(name -> found.reader().schema().getField(name) != null)
+                    .distinct()
                     .toList();
+            long present =
+                    known.stream().filter(RedisRead.fields(found)::containsKey).count();
             return known.isEmpty()
                     ? completedFuture(0)
                     : set(key, Maps.toMap(known, name -> NullNode.getInstance()), present);

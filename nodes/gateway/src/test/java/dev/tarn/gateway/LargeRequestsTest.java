@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
 import dev.tarn.gateway.arrow.ArrowStream;
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
@@ -32,7 +31,6 @@ class LargeRequestsTest {
     private final MemoryDatasets datasets = new MemoryDatasets();
 
     @Test
-    @KnownBug(value = "H17", failsWith = "bytes allocated for the columns")
     void arrowColumnsTakeMemoryInProportionToTheReply() throws IOException {
         datasets.putDataset("d", nullableFields(100, "f") + ",{'name':'text','type':['null','string'],'default':null}");
         ValueCodec codec = DatasetCodec.of(datasets.known("d")).values();
@@ -51,7 +49,6 @@ class LargeRequestsTest {
     }
 
     @Test
-    @KnownBug(value = "H18", failsWith = "bytes allocated before the refusal")
     void anMgetIsRefusedBeforeAllItsRowsAreRendered() throws IOException {
         try (TestGateway gateway = new TestGateway()) {
             gateway.datasets.putDataset("d", nullableFields(1000, "f".repeat(100)));
@@ -67,7 +64,6 @@ class LargeRequestsTest {
     }
 
     @Test
-    @KnownBug(value = "H19", failsWith = "a write whose rows come to 80 MB")
     void aWriteIsRefusedWhileItsRowsAreEncoded() {
         datasets.putDataset("d", "{'name':'text','type':'string','default':'" + "x".repeat(100_000) + "'}");
         String writes = String.join(",", Collections.nCopies(800, "{\"key\":1,\"value\":{}}"));
@@ -81,7 +77,6 @@ class LargeRequestsTest {
     }
 
     @Test
-    @KnownBug(value = "H31", failsWith = "sending the pipeline")
     void aPipelineMayBeSentWholeBeforeAnyReplyIsRead() throws IOException {
         String set = command("SET", "blobs:k", "v".repeat(32_000));
         // Each half is more than the kernel's buffers hold.

@@ -32,7 +32,6 @@ class RedisAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "W11", failsWith = "the transaction's versions")
     void aTransactionWithAScoreReadsOneVersion() throws IOException {
         assertThat(gateway.redis("HSET members:1 connections 4 embedding [1,2]\n"))
                 .isEqualTo(":2");
@@ -52,7 +51,6 @@ class RedisAnswersTest {
 
     @ParameterizedTest
     @CsvSource({"HGET, $3 ann", "HDEL, :1"})
-    @KnownBug(value = "W39", failsWith = "by the old name")
     void aRenamedFieldKeepsItsOldName(String verb, String reply) throws IOException {
         gateway.datasets.putDataset(
                 "d",

@@ -17,6 +17,7 @@ final class Buffer {
         private final long inputBytes;
         private long bytes;
         private long inputTaken;
+        private long guessedBytes;
 
         Allocator(long maxBytes, List<byte @Nullable []> values) {
             this.maxBytes = maxBytes;
@@ -34,7 +35,13 @@ final class Buffer {
 
         /** What a buffer will come to if the rest of the values are like those so far, so that it need grow only once. */
         private long expected(long size) {
-            return inputTaken == 0 ? size : Math.min(inputBytes, (long) (1.02 * size * inputBytes / inputTaken));
+            long guess = inputTaken == 0 ? size : Math.min(inputBytes, (long) (1.02 * size * inputBytes / inputTaken));
+            // After an untypical row, each of many columns would claim the whole input's size.
+            if (guessedBytes + guess > 2 * inputBytes) {
+                return size;
+            }
+            guessedBytes += guess;
+            return guess;
         }
 
         Buffer newBuffer() {
