@@ -1,7 +1,6 @@
 package dev.tarn.embedded;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -35,15 +34,9 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
             return false;
         }
         Dataset dataset = view.dataset();
-        return hasPushedRows(States.currentVersion(dataset))
+        return States.hasPushedRows(dataset, States.currentVersion(dataset))
                 && dataset.getVersionsList().stream()
-                        .noneMatch(kept -> kept.getNumber() == version && hasPushedRows(kept));
-    }
-
-    private boolean hasPushedRows(Version of) {
-        return States.push(view.dataset(), of.getPushId())
-                .filter(push -> !push.hasCheckpointOf() || !push.hasOver() || push.getOver() != 0)
-                .isPresent();
+                        .noneMatch(kept -> kept.getNumber() == version && States.hasPushedRows(dataset, kept));
     }
 
     /** Every write saved before this time is in all partitions. */

@@ -23,12 +23,16 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Schemas;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +68,21 @@ public final class Admin {
         return control.current(timeout.toMillis());
     }
 
+    /**
+     * For when there is no such proof, as with the log lost: brings the state up to the newest that a few servers of each
+     * region have, and completes with the number of regions that answered.
+     */
+    public CompletableFuture<Integer> syncWithAllRegions() {
+        return control.syncWithAllRegions();
+    }
+
+    /** The state lacks no change that is older than this. */
+    public long stateLagMs() {
+        return Math.min(
+                GetReply.UNKNOWN_LAG_MS,
+                loop.nowMs() + 1 - control.follower.freshness().asOfMs());
+    }
+
     /** Completes with a state that meets the condition. Fails with what that throws, or times out: UNAVAILABLE. */
     public CompletableFuture<ClusterState> awaitState(Predicate<ClusterState> condition, Duration timeout) {
         return control.await(condition, timeout.toMillis());
@@ -71,7 +90,8 @@ public final class Admin {
 
     /** Brings the state up to date, and returns the dataset. */
     public CompletableFuture<Dataset> describe(String dataset) {
-        return control.sync(TarnClient.CONNECT_TIMEOUT_MS).thenApply(state -> States.requireDataset(state, dataset, 0));
+        return control.syncFor(dataset, TarnClient.CONNECT_TIMEOUT_MS)
+                .thenApply(state -> States.requireDataset(state, dataset, 0));
     }
 
     /** Sends any command, and completes with a state that includes it. */
@@ -104,7 +124,13 @@ public final class Admin {
      * exists keeps its settings, and fails with CONFLICT if its key or order differs.
      */
     public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
-        CompletableFuture<Dataset> defined = control.sync(TarnClient.CONNECT_TIMEOUT_MS)
+        return defineDataset(spec, schemas, found -> {});
+    }
+
+    /** The same, with a check that may refuse a dataset that exists, before anything of it is changed. */
+    public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas, Consumer<Dataset> check) {
+        // It may find nothing to do, and then no controller checks what it saw.
+        CompletableFuture<Dataset> defined = control.current(TarnClient.CONNECT_TIMEOUT_MS)
                 .thenCompose(state -> {
                     Dataset found = state.getDatasetsMap().get(spec.getName());
                     if (found == null) {
@@ -116,16 +142,19 @@ public final class Admin {
                                 ErrorCode.CONFLICT,
                                 "A dataset named " + spec.getName() + " exists, with another key or order");
                     }
+                    check.accept(found);
                     return CompletableFuture.completedFuture(found);
                 });
         for (int i = 0; i < schemas.size(); i++) {
             String schema = schemas.get(i);
             boolean last = i == schemas.size() - 1;
             defined = defined.thenCompose(dataset -> {
-                int index = dataset.getSchemasList().lastIndexOf(schema);
-                return index >= (last ? Math.max(0, dataset.getSchemasCount() - 1) : 0)
+                Schemas known = DatasetCodec.of(dataset).schemas();
+                String text = last ? known.asNewest(schema) : schema;
+                int id = dataset.getSchemasList().indexOf(text) + 1;
+                return id > 0 && (!last || id == known.currentId())
                         ? CompletableFuture.completedFuture(dataset)
-                        : addSchema(spec.getName(), schema);
+                        : addSchema(spec.getName(), text);
             });
         }
         return defined;

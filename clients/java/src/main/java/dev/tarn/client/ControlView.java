@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlView {
     private static final long SYNC_TIMEOUT_MS = 500;
     private static final long CATCH_UP_TIMEOUT_MS = 3000;
+    private static final long RECENT_MS = 5000;
     private static final long PROOF_POLL_MS = 50;
     private static final int SYNC_SOURCES = 3;
 
@@ -103,10 +104,59 @@ final class ControlView {
 
     /** See {@link Admin#currentState}. The proof is a later heartbeat in the control log, so it takes about a second. */
     CompletableFuture<ClusterState> current(long timeoutMs) {
-        long askedMs = loop.nowMs();
-        CompletableFuture<ClusterState> current = lifetime.bound(new CompletableFuture<>());
-        loop.execute(() -> prove(askedMs, askedMs + timeoutMs, current));
-        return current;
+        return provenFrom(loop.nowMs(), timeoutMs);
+    }
+
+    /**
+     * The same, for a refusal that a newer state could overturn. Such a state may lag as a read does, so one that is cut
+     * off from the log denies nothing.
+     */
+    CompletableFuture<ClusterState> recent(long timeoutMs) {
+        return provenFrom(loop.nowMs() - RECENT_MS, Math.min(timeoutMs, RECENT_MS));
+    }
+
+    /** A state that has the dataset, or else a {@link #recent} one. */
+    CompletableFuture<ClusterState> syncFor(String dataset, long timeoutMs) {
+        long deadlineMs = loop.nowMs() + timeoutMs;
+        return sync(timeoutMs)
+                .thenCompose(state -> state.containsDatasets(dataset)
+                        ? CompletableFuture.completedFuture(state)
+                        : recent(deadlineMs - loop.nowMs()));
+    }
+
+    /** See {@link Admin#syncWithAllRegions}. */
+    CompletableFuture<Integer> syncWithAllRegions() {
+        List<CompletableFuture<Long>> offsets = cluster.regions().stream()
+                .map(name -> newestOffset(servers(name)))
+                .toList();
+        return CompletableFuture.allOf(offsets.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> {
+                    List<Long> heard = offsets.stream()
+                            .map(CompletableFuture::join)
+                            .filter(offset -> offset >= 0)
+                            .toList();
+                    long newest = heard.stream().reduce(0L, Math::max);
+                    return await(state -> state.getNextOffset() >= newest, TarnClient.CONNECT_TIMEOUT_MS * 3)
+                            .thenApply(state -> heard.size());
+                });
+    }
+
+    /** -1 if none of the first few answers. */
+    private CompletableFuture<Long> newestOffset(List<String> servers) {
+        return servers.stream()
+                .limit(SYNC_SOURCES)
+                .map(address -> notableOffset(address, CATCH_UP_TIMEOUT_MS).exceptionally(failure -> -1L))
+                .reduce(CompletableFuture.completedFuture(-1L), (one, other) -> one.thenCombine(other, Math::max));
+    }
+
+    private CompletableFuture<ClusterState> provenFrom(long fromMs, long timeoutMs) {
+        if (follower.freshness().asOfMs() > fromMs) {
+            return CompletableFuture.completedFuture(state());
+        }
+        long deadlineMs = loop.nowMs() + timeoutMs;
+        CompletableFuture<ClusterState> proven = lifetime.bound(new CompletableFuture<>());
+        loop.execute(() -> prove(fromMs, deadlineMs, proven));
+        return proven;
     }
 
     private void prove(long askedMs, long deadlineMs, CompletableFuture<ClusterState> current) {
@@ -151,21 +201,24 @@ final class ControlView {
      * out: they don't wake the follower's poll, so waiting for one would be slow.
      */
     private CompletableFuture<Long> latestOffset() {
+        CompletableFuture<Long> first = new CompletableFuture<>();
+        var unused = CompletableFuture.allOf(sources().stream()
+                        .limit(SYNC_SOURCES)
+                        .map(address -> notableOffset(address, SYNC_TIMEOUT_MS).thenAccept(first::complete))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((done, failure) -> first.complete(0L));
+        return first;
+    }
+
+    private CompletableFuture<Long> notableOffset(String address, long timeoutMs) {
         Call call = Call.newBuilder()
                 .setSyncState(SyncState.newBuilder()
                         .setNextOffset(state().getNextOffset())
                         .setPosition(Lineage.position(state())))
                 .build();
-        CompletableFuture<Long> first = new CompletableFuture<>();
-        var unused = CompletableFuture.allOf(sources().stream()
-                        .limit(SYNC_SOURCES)
-                        .map(address -> transport
-                                .call(address, call, SYNC_TIMEOUT_MS)
-                                .thenAccept(reply ->
-                                        first.complete(reply.getStateUpdate().getNotableOffset())))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((done, failure) -> first.complete(0L));
-        return first;
+        return transport
+                .call(address, call, timeoutMs)
+                .thenApply(reply -> reply.getStateUpdate().getNotableOffset());
     }
 
     /**

@@ -12,12 +12,14 @@ import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all rows of one partition of a version from a replica, as they were at one position. It needs neither
@@ -43,6 +45,7 @@ public final class PartitionScan {
     private final LongSupplier ids;
     private final List<Server> replicas;
     private final ScanRows probe;
+    private @Nullable List<Source> surveyed;
     private TarnException failure = new TarnException(ErrorCode.UNAVAILABLE, "It has no replica");
 
     PartitionScan(
@@ -58,6 +61,15 @@ public final class PartitionScan {
                 .build();
     }
 
+    /** The next {@link #run} will lack no write that was saved longer than this before this call. */
+    public long leastLagMs() {
+        surveyed = survey();
+        return surveyed.stream()
+                .mapToLong(source -> source.standing().getLagMs())
+                .min()
+                .orElse(GetReply.UNKNOWN_LAG_MS);
+    }
+
     /**
      * Throws if no replica gave all of it.
      *
@@ -65,7 +77,8 @@ public final class PartitionScan {
      * @param minPosition the rows show every write below this offset, unless the pages are from before a loss
      */
     public void run(String region, long minPosition, Pages pages) {
-        List<Source> sources = survey();
+        List<Source> sources = surveyed != null ? surveyed : survey();
+        surveyed = null;
         // Those may hold the only copy of saved writes, and the log's offsets count another history.
         boolean beforeLoss =
                 sources.stream().anyMatch(source -> source.standing().getBeforeLoss());

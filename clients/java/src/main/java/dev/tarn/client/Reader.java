@@ -141,8 +141,7 @@ final class Reader implements ReadSource {
         } catch (RuntimeException e) {
             ErrorCode code = TarnException.from(e).code();
             if (!synced && (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID)) {
-                request.after(
-                        control.sync(request.deadlineMs() - nowMs), () -> start(request, loop.nowMs(), true, false));
+                request.after(syncToRefuse(request, nowMs), () -> start(request, loop.nowMs(), true, false));
             } else {
                 request.fail(e);
             }
@@ -157,6 +156,17 @@ final class Reader implements ReadSource {
         if (lifetime.closed()) {
             request.fail(Lifetime.closedError());
         }
+    }
+
+    /** A session may be of a newer dataset of the name. */
+    private CompletableFuture<?> syncToRefuse(ReadRequest<?> request, long nowMs) {
+        Session session = request.options().session();
+        return control.syncFor(request.dataset(), request.deadlineMs() - nowMs).thenCompose(state -> {
+            Dataset known = state.getDatasetsMap().get(request.dataset());
+            return session == null || known == null || session.fits(known)
+                    ? CompletableFuture.completedFuture(state)
+                    : control.recent(request.deadlineMs() - loop.nowMs());
+        });
     }
 
     private BatchGet prepare(ReadRequest<?> request, long nowMs) {

@@ -111,9 +111,13 @@ public final class Session {
         }
     }
 
+    synchronized boolean fits(Dataset dataset) {
+        return (datasetId == 0 || datasetId == dataset.getId())
+                && positions.length <= dataset.getSpec().getPartitions();
+    }
+
     private void check(Dataset dataset) {
-        if ((datasetId != 0 && datasetId != dataset.getId())
-                || positions.length > dataset.getSpec().getPartitions()) {
+        if (!fits(dataset)) {
             throw new TarnException(
                     ErrorCode.INVALID,
                     "The session is not from dataset " + dataset.getSpec().getName()

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,13 @@ final class Verifier {
                 .setPartition(partition)
                 .setVersion(version)
                 .setPosition(highest + margin);
-        return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS);
+        // The controllers have them as up, so they may be serving what nobody has compared.
+        List<Answer> silent = reports.stream()
+                .filter(report -> report.failedWith(ErrorCode.UNAVAILABLE))
+                .toList();
+        return ask(live, Call.newBuilder().setDigest(digest).build(), DIGEST_TIMEOUT_MS)
+                .thenApply(answers ->
+                        Stream.concat(answers.stream(), silent.stream()).toList());
     }
 
     private CompletableFuture<List<Answer>> ask(List<Server> servers, Call call, long timeoutMs) {

@@ -257,7 +257,7 @@ final class Writer {
         Call(Request request, @Nullable EncodedWrites encoded) {
             this.request = request;
             this.encoded = encoded;
-            synced = encoded == null ? control.sync(Commands.TIMEOUT_MS) : completedFuture(null);
+            synced = encoded == null ? control.syncFor(request.name(), Commands.TIMEOUT_MS) : completedFuture(null);
         }
 
         @Override

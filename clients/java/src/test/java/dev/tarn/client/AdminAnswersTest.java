@@ -4,7 +4,6 @@ import static dev.tarn.client.FakeCluster.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
@@ -41,7 +40,6 @@ class AdminAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "W15", failsWith = "from a state a minute old")
     void aClientThatIsCutOffDeniesNoDataset() {
         cutOff();
 
@@ -54,7 +52,6 @@ class AdminAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "W15", failsWith = "from a state a minute old")
     void aClientThatIsCutOffConfirmsNoDefinition() {
         cutOff();
         cluster.node("east-controller").failure = ErrorCode.UNAVAILABLE;
@@ -67,7 +64,6 @@ class AdminAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "W28", failsWith = "the unchecked replicas")
     void verifyNamesTheLiveServersThatItCantReach() {
         cluster.node("west-2").silent = true;
 
@@ -79,7 +75,6 @@ class AdminAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "W29", failsWith = "the newest schema")
     void definingAnEarlierSchemaMakesItTheNewest() {
         cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString(), SECOND.toString());
 

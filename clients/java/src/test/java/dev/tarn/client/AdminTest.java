@@ -69,6 +69,9 @@ class AdminTest {
     void verifyGetsAheadOfWritesSkipsTheDeadAndNamesWhoDiffers() {
         cluster.writeRate = 300;
         cluster.node("central-1").silent = true;
+        cluster.change(state -> state.putServers(
+                "central-1",
+                state.getServersOrThrow("central-1").toBuilder().setUp(false).build()));
         VerifyReport clean = cluster.await(admin.verify("d"));
         assertThat(clean).isEqualTo(new VerifyReport(1, 80, 9 * 8 - 6, List.of(), List.of()));
 

@@ -4,6 +4,7 @@ import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -35,6 +36,11 @@ public final class AsOf {
 
     public static AsOf time(Instant time) {
         return fixed(at(time));
+    }
+
+    /** For the rows of an export. As {@link #DEFAULT} on a dataset that has taken streamed writes. */
+    public static AsOf exported(Exported exported) {
+        return fixed(BeginPush.newBuilder().setExported(exported));
     }
 
     /** That long before the push begins, by the log's clock and not this machine's. */

@@ -3,12 +3,14 @@ package dev.tarn.records;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import dev.tarn.proto.FieldUpdates;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A row of input. For a dataset of bytes, its columns are {@code key} and {@code value}. */
 public sealed interface Row {
@@ -32,7 +34,7 @@ public sealed interface Row {
         @Override
         public byte[] key(DatasetCodec codec) {
             return codec.isBytes()
-                    ? codec.keys().fromJava(opaque().get(KEY))
+                    ? codec.keys().fromJava(opaqueCell(KEY))
                     : codec.keys().fromRow(fields);
         }
 
@@ -41,7 +43,7 @@ public sealed interface Row {
             if (!codec.isBytes()) {
                 return codec.values().fromRecord(fields);
             }
-            Object value = opaque().get(VALUE);
+            Object value = opaqueCell(VALUE);
             if (value instanceof CharSequence text) {
                 return Scalars.utf8(text);
             }
@@ -58,6 +60,17 @@ public sealed interface Row {
                 columns.put(field.name(), new Typed(field.schema(), fields.get(field.pos())));
             }
             return columns;
+        }
+
+        /** A decimal's bytes would pass for opaque ones. Parquet's unsigned 64-bit integers are such. */
+        private @Nullable Object opaqueCell(String column) {
+            Object cell = opaque().get(column);
+            Schema type = Types.nonNull(fields.getSchema().getField(column).schema());
+            if (cell == null || Kind.of(type) != Kind.DECIMAL) {
+                return cell;
+            }
+            BigDecimal number = Scalars.toDecimal(type, Scalars.binary(cell));
+            return number.scale() == 0 ? number.toBigInteger() : number;
         }
 
         private GenericRecord opaque() {

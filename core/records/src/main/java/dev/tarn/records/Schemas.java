@@ -324,7 +324,7 @@ public final class Schemas {
     }
 
     /** Newest first, and parsed only as far as the stream is read. */
-    private IntStream usableIds() {
+    IntStream usableIds() {
         return parsableIds().filter(id -> !unshown.contains(id));
     }
 

@@ -3,6 +3,7 @@ package dev.tarn.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
@@ -27,6 +28,7 @@ public final class Untyped extends TextNode {
 
     private static final int MAX_NUMBER_CHARS = 2000;
     private static final int DOUBLE_DIGITS = 17;
+    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
     private static final Pattern NUMBER = Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d{1,4})?");
     /** A spreadsheet saves a number of 12 digits or more with only its first six. */
     private static final Pattern SPREADSHEET_NUMBER = Pattern.compile("-?\\d(\\.\\d{1,5})?E\\+(1[1-9]|[2-9]\\d)");
@@ -109,6 +111,9 @@ public final class Untyped extends TextNode {
             return TextNode.valueOf(respellNonFinite(text));
         }
         BigDecimal number = new BigDecimal(text);
+        if (number.signum() != 0 && INTEGER.matcher(text).matches()) {
+            return BigIntegerNode.valueOf(number.toBigInteger());
+        }
         // A BigDecimal has no -0.0.
         return number.signum() == 0 ? DoubleNode.valueOf(Double.parseDouble(text)) : DecimalNode.valueOf(number);
     }

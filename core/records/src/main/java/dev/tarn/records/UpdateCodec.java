@@ -139,7 +139,7 @@ public final class UpdateCodec {
         json.writeStartObject();
         for (Map.Entry<String, ByteString> update : updates.getFieldsMap().entrySet()) {
             Schema.Field field = schemas.field(updates.getSchemaId(), update.getKey());
-            ByteBuffer bytes = update.getValue().asReadOnlyByteBuffer();
+            ByteBuffer bytes = ByteBuffer.wrap(update.getValue().toByteArray());
             json.writeFieldName(update.getKey());
             if (!areAmounts) {
                 JsonWriter.write(field.schema(), new Cursor(bytes), json);

@@ -11,7 +11,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 
@@ -27,6 +29,8 @@ public final class ValueCodec {
     private final Memo<Schema, ValueReader> readers = Memo.byIdentity(this::newReader);
     private final Memo<Set<String>, ValueReader> projections = Memo.recent(MAX_PROJECTIONS, this::newProjectionReader);
 
+    private final Map<Integer, List<String>> removed = new ConcurrentHashMap<>();
+
     ValueCodec(Schemas schemas) {
         this.schemas = schemas;
         whole = new ValueReader(schemas, this::allFields, schemas::newestValue, false);
@@ -35,6 +39,25 @@ public final class ValueCodec {
     /** The schema that a record value names. A reader that doesn't have it yet must wait for it. */
     public static int schemaId(ByteBuffer value) {
         return new Cursor(value).readSchemaId();
+    }
+
+    /** The fields that the value may hold and reads don't show, as the newest schema has removed them. One for each schema. */
+    public List<String> removedFields(byte[] value) {
+        Cursor in = new Cursor(value);
+        int id = in.readSchemaId();
+        return id == schemas.currentId() && !in.isMixed()
+                ? List.of()
+                : removed.computeIfAbsent(in.isMixed() ? -id : id, this::findRemoved);
+    }
+
+    /** The id of a mixed row is negated. Any earlier schema may have written a part of it. */
+    private List<String> findRemoved(int id) {
+        return schemas.usableIds()
+                .filter(earlier -> id < 0 ? earlier <= -id : earlier == id)
+                .mapToObj(earlier ->
+                        Conversion.findRemoved(schemas.row(earlier), schemas.row(earlier), schemas.newestRow()))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** From a row or a value, under the schema that {@link Schemas#find} gives. Key columns are left out. */

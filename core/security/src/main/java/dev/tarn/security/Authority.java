@@ -9,9 +9,12 @@ import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.SecurityConfig;
 import dev.tarn.security.Access.Credential;
 import dev.tarn.security.Access.User;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -24,7 +27,7 @@ import java.util.Map;
  * Writes a cluster's {@link SecurityFolder}. Nothing here stops an older credential from working but {@link #retire}
  * and {@link #removeUser}, and what accepts a credential is written before the credential itself.
  *
- * <p>It needs Bouncy Castle on the class path. One process at a time may use a folder.
+ * <p>It needs Bouncy Castle on the class path. Hold the {@link #lock} for each change.
  */
 public final class Authority {
     public static final Duration USUAL_LIFE = Duration.ofDays(730);
@@ -48,6 +51,20 @@ public final class Authority {
 
     public SecurityFolder folder() {
         return folder;
+    }
+
+    /** Waits until no other process is changing the folder. A change writes back all users, as it has read them. */
+    public Closeable lock() throws IOException {
+        Path file = folder.dir().resolve(".lock");
+        SecurityFolder.createDirectories(folder.dir());
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            channel.lock();
+            return channel;
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
+        }
     }
 
     /** Makes what is missing: the authority, the first user, and for each node a certificate with its names. */

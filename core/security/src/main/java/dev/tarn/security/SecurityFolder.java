@@ -71,9 +71,13 @@ public record SecurityFolder(Path dir) {
 
     /** In one step, and for its owner's eyes from the start. */
     static void write(Path file, String text) throws IOException {
-        Path parent = Files.createDirectories(file.resolveSibling(""), asFileAttribute(fromString("rwx------")));
+        Path parent = createDirectories(file.resolveSibling(""));
         Path draft = Files.createTempFile(parent, ".", ".new", asFileAttribute(fromString("rw-------")));
         Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    static Path createDirectories(Path dir) throws IOException {
+        return Files.createDirectories(dir, asFileAttribute(fromString("rwx------")));
     }
 }

@@ -53,6 +53,15 @@ class ExplainIT {
     }
 
     @Test
+    void aSetOfTextIsShown() {
+        run("", "dataset create texts --key id --partitions 1");
+        run("{'id':1,'city':'Bergen'}", "push texts -");
+        run("{'id':1,'city':'Oslo'}", "write texts - --merge");
+        JsonNode shown = explain("texts 1", found -> found.get("writes").size() == 1);
+        assertThat(shown.at("/writes/0/fields/city").asText()).isEqualTo("Oslo");
+    }
+
+    @Test
     void expiredWritesSaySo() {
         run("", "dataset create fading --bytes --partitions 1 --ttl 1s");
         // Long enough to be packed in the log.

@@ -92,11 +92,11 @@ class IngestPositionIT {
         try {
             await().atMost(PATIENCE)
                     .until(() -> committed() != null && committed().offset() == 1);
-            signal("STOP", feed);
+            Signals.send("STOP", feed);
             kafka.deleteTopics(List.of(name)).all().get();
             createTopic();
             send(0, "{'n':1}", "{'n':1}");
-            signal("CONT", feed);
+            Signals.send("CONT", feed);
             assertThat(feed.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
         } finally {
             feed.destroyForcibly().waitFor();
@@ -188,13 +188,6 @@ class IngestPositionIT {
     private static void assertStops(CommandResult result, String... words) {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
         assertThat(result.stderr()).contains(words);
-    }
-
-    private static void signal(String signal, Process process) throws Exception {
-        assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
-                        .start()
-                        .waitFor())
-                .isZero();
     }
 
     private OffsetAndMetadata committed() throws Exception {

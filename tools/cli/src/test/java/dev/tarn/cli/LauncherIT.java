@@ -26,8 +26,12 @@ class LauncherIT {
         ProcessBuilder command =
                 new ProcessBuilder(link.toString(), "status", "--cluster", "größe.toml").directory(temp.toFile());
         command.environment().put("LC_ALL", "C");
-        assertThat(CommandRunner.run(command, ""))
-                .isEqualTo(new CommandResult(1, "", "tarn: There is no cluster file at größe.toml\n"));
+        CommandResult expected = new CommandResult(1, "", "tarn: There is no cluster file at größe.toml\n");
+        assertThat(CommandRunner.run(command, "")).isEqualTo(expected);
+
+        command.environment().keySet().removeIf(variable -> variable.startsWith("LC_"));
+        command.environment().put("LANG", "xx_XX.UTF-8");
+        assertThat(CommandRunner.run(command, "")).isEqualTo(expected);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tarn.input;
 
 import com.google.common.collect.Sets;
 import dev.tarn.input.Folders.Found;
+import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.FileInputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
@@ -79,6 +81,24 @@ public final class InputFiles implements AutoCloseable {
 
     public boolean canBeReadAgain() {
         return files.stream().allMatch(file -> file.pipe() == null);
+    }
+
+    /** If the input is one Avro file that {@code tarn export} wrote, how recent its rows are. */
+    public Optional<Exported> exported() {
+        if (found.size() != 1 || paths.size() != 1) {
+            return Optional.empty();
+        }
+        Path file = found.getFirst().path();
+        try {
+            TextStream content = TextStream.of(file);
+            try (InputStream _ = content.text()) {
+                return content.isCompressed() || Format.of(file.toString(), content) != Format.AVRO
+                        ? Optional.empty()
+                        : ExportMark.read(file);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw Source.unreadable(file.toString(), e);
+        }
     }
 
     /** Refuses numbered files of which one is missing. */

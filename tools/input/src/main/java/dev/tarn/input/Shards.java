@@ -4,10 +4,12 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,9 @@ final class Shards {
     private static final Pattern COUNTED =
             Pattern.compile("(part[-.](?:[mr]-)?(?!\\d{7})|.*\\D(?=0\\d{11}(?:\\.|$)))(\\d{1,12})(\\D.*|)");
 
+    /** Their names have numbers of five digits or more, or Dask's dot. People count from 1 too. */
+    private static final Pattern FROM_ZERO = Pattern.compile("part\\..*|\\D*\\d{5}.*|.*\\d{12}.*");
+
     /** @param total 0 if the names don't say */
     private record Series(@Nullable Path folder, String prefix, long total) {}
 
@@ -29,6 +34,7 @@ final class Shards {
     /** Refuses a series that lacks a file. Where that may be an empty one that was never written, it warns. */
     static void requireAll(List<Folders.Found> files, Warnings warnings) {
         Map<Series, NavigableSet<Long>> found = new LinkedHashMap<>();
+        Set<Series> fromZero = new HashSet<>();
         for (Folders.Found file : files) {
             Path folder = file.path().getParent();
             String name = file.path().getFileName().toString();
@@ -41,18 +47,21 @@ final class Shards {
                     continue;
                 }
             }
-            found.computeIfAbsent(new Series(folder, numbered.group(1), total), _ -> new TreeSet<>())
-                    .add(Long.parseLong(numbered.group(2)));
+            Series series = new Series(folder, numbered.group(1), total);
+            found.computeIfAbsent(series, _ -> new TreeSet<>()).add(Long.parseLong(numbered.group(2)));
+            if (total == 0 && FROM_ZERO.matcher(name).matches()) {
+                fromZero.add(series);
+            }
         }
-        found.forEach((series, numbers) -> check(series, numbers, warnings));
+        found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series), warnings));
     }
 
     private static boolean isPartition(@Nullable Path folder) {
         return folder != null && String.valueOf(folder.getFileName()).contains("=");
     }
 
-    private static void check(Series series, NavigableSet<Long> numbers, Warnings warnings) {
-        boolean fromZero = numbers.first() == 0 || (series.total > 0 && numbers.last() < series.total);
+    private static void check(Series series, NavigableSet<Long> numbers, boolean hasZero, Warnings warnings) {
+        boolean fromZero = hasZero || numbers.first() == 0 || (series.total > 0 && numbers.last() < series.total);
         long first = fromZero ? 0 : series.total > 0 ? 1 : numbers.first();
         long expected = series.total > 0 ? series.total : numbers.last() - first + 1;
         if (numbers.size() >= expected) {

@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.Row;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileWriter;
@@ -90,6 +94,39 @@ class WholeInputTest {
     void refusesAParquetMapWhoseEntriesWouldMerge(String name, String cause) {
         assertThatThrownBy(() -> Loaded.from(keyedBy("id"), Path.of("src/test/resources/writers", name + ".parquet")))
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void refusesAFolderThatLacksItsFirstParts() throws IOException {
+        for (int part : List.of(3, 4)) {
+            Files.writeString(dir.resolve("part-0000" + part + ".json"), "{\"id\":" + part + ",\"n\":1}\n");
+        }
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), dir)).hasMessageContaining("number 0 is missing");
+    }
+
+    @Test
+    void refusesAnIntegerThatADoubleWouldRound() throws IOException {
+        Dataset dataset = keyedBy("id").toBuilder().addSchemas("""
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "v", "type": "double"}]}""").build();
+        Path file = Files.writeString(dir.resolve("rows"), "id,v\n1,12345678901234567891\n");
+        assertThatThrownBy(() -> Loaded.from(dataset, file)).hasMessageContaining("'v'");
+    }
+
+    @Test
+    void anUnsignedKeyOfADatasetOfBytesIsItsDigits() {
+        Schema unsigned = LogicalTypes.decimal(20, 0).addToSchema(Schema.create(Schema.Type.BYTES));
+        Schema schema = SchemaBuilder.record("R")
+                .fields()
+                .name("key")
+                .type(unsigned)
+                .noDefault()
+                .requiredString("value")
+                .endRecord();
+        Row row = new Row.Avro(new GenericRecordBuilder(schema)
+                .set("key", ByteBuffer.wrap(new byte[] {49}))
+                .set("value", "v")
+                .build());
+        assertThat(row.key(DatasetCodec.of(keyedBy()))).asString(UTF_8).isEqualTo("49");
     }
 
     @Test

@@ -44,7 +44,12 @@ final class PushRules {
                     "The cut was taken before a loss of the dataset's log was accepted, or by a client"
                             + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
         }
-        long asOfMs = asOfMs(dataset, begin);
+        boolean restores = States.inFormat(state, 3) && begin.hasExported() && !dataset.getStreamed();
+        long asOfMs = restores
+                ? Math.max(
+                        begin.getExported().getAsOfMs(),
+                        States.newestVersion(dataset).getAsOfMs())
+                : asOfMs(dataset, begin);
         if (begin.getCutCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's cut doesn't cover the dataset's partitions");
         }
@@ -61,6 +66,13 @@ final class PushRules {
         }
         if (States.upgraded(state)) {
             describeStream(push, dataset, begin, cut);
+        }
+        if (restores) {
+            // The rewind is about nightly jobs, and says nothing of which events an export holds.
+            push.clearEventsFromMs();
+            if (begin.getExported().hasEventsFromMs()) {
+                push.setEventsFromMs(begin.getExported().getEventsFromMs());
+            }
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setStage(Push.Stage.WRITING)

@@ -329,4 +329,11 @@ public final class States {
     public static boolean limitsExpiry(Dataset dataset) {
         return dataset.getSpec().getTtlMs() > 0 && dataset.getTopicId() != 0;
     }
+
+    /** False for a version that is only the stream, or a checkpoint of that. */
+    public static boolean hasPushedRows(DatasetOrBuilder dataset, Version version) {
+        return push(dataset, version.getPushId())
+                .filter(push -> !push.hasOver() || push.getOver() != 0)
+                .isPresent();
+    }
 }

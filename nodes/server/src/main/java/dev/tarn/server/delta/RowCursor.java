@@ -1,5 +1,6 @@
 package dev.tarn.server.delta;
 
+import dev.tarn.proto.Delta;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
@@ -29,6 +30,7 @@ public final class RowCursor implements AutoCloseable {
     private final StreamedKeys streamed;
     private final @Nullable BaseScan pushed;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
+    private long unfinished;
 
     /** A key and its value. If {@code coded}, that is as a base stores it, perhaps compressed. */
     public record Row(byte[] key, byte[] stored, boolean coded) {}
@@ -89,6 +91,11 @@ public final class RowCursor implements AutoCloseable {
         return null;
     }
 
+    /** The number of keys that it has passed whose updates still lack a required field. */
+    public long unfinished() {
+        return unfinished;
+    }
+
     /** A row's whole value. */
     public byte[] value(Row row) {
         return row.coded() ? snapshot.beneath().decode(row.stored()) : row.stored();
@@ -108,6 +115,7 @@ public final class RowCursor implements AutoCloseable {
         if (entry.kind() == Kind.PUT) {
             boolean absent = codec.updates().isUnfinished(entry.value(), 0, entry.value().length);
             boolean coded = entry.offset() < 0;
+            unfinished += absent ? 1 : 0;
             return absent
                     ? null
                     : new Row(entry.key(), coded ? entry.value() : PackedValues.unpack(entry.value()), coded);
@@ -115,7 +123,15 @@ public final class RowCursor implements AutoCloseable {
         try {
             byte[] value = reader.resolve(entry, snapshot.stream().state(), null, _ -> {})
                     .value();
-            return value == null ? null : new Row(entry.key(), value, false);
+            if (value != null) {
+                return new Row(entry.key(), value, false);
+            }
+            Delta delta = reader.delta(entry);
+            if (delta.getChangesCount() > 0
+                    && !Deltas.hasExpired(delta, snapshot.stream().state().clock())) {
+                unfinished++;
+            }
+            return null;
         } catch (TarnException e) {
             throw e.code() == ErrorCode.TOO_LARGE ? new Oversized(entry, e) : e;
         }

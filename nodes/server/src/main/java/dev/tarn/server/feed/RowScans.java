@@ -169,11 +169,13 @@ final class RowScans {
         }
 
         private static RowPage fill(RowPage.Builder page, RowCursor cursor) {
+            long unfinished = cursor.unfinished();
             for (long bytes = 0; bytes < PAGE_BYTES; bytes += ROW_OVERHEAD_BYTES) {
                 try {
                     RowCursor.Row row = cursor.next();
                     if (row == null) {
-                        return page.setLast(true).build();
+                        page.setLast(true);
+                        break;
                     }
                     byte[] value = cursor.value(row);
                     page.addRowsBuilder()
@@ -185,7 +187,7 @@ final class RowScans {
                     bytes += row.key().length;
                 }
             }
-            return page.build();
+            return page.setUnfinishedKeys(cursor.unfinished() - unfinished).build();
         }
 
         private void close() {

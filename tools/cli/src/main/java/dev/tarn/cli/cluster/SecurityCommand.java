@@ -11,6 +11,7 @@ import dev.tarn.protocol.config.ClusterFile;
 import dev.tarn.security.Authority;
 import dev.tarn.security.Rights;
 import dev.tarn.security.SecurityFolder;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -46,13 +47,19 @@ public final class SecurityCommand {
         try {
             if (cluster.security() != null) {
                 Authority authority = authorityOf(clusterFile);
-                authority.init();
+                try (Closeable _ = authority.lock()) {
+                    authority.init();
+                }
                 return authority.folder();
             }
             String name = ownFolder(clusterFile, cluster.id());
             Authority authority = new Authority(cluster.securedBy(clusterFile.resolveSibling(name)));
-            authority.init();
-            ClusterFile.addSecurity(clusterFile, name);
+            try (Closeable _ = authority.lock()) {
+                authority.init();
+                if (ClusterFile.read(clusterFile).security() == null) {
+                    ClusterFile.addSecurity(clusterFile, name);
+                }
+            }
             return authority.folder();
         } catch (GeneralSecurityException e) {
             throw new IOException("Can't make the certificates: " + e.getMessage(), e);
@@ -114,7 +121,10 @@ public final class SecurityCommand {
         @Override
         protected final void run() throws IOException, GeneralSecurityException {
             Authority authority = authorityOf(clusterFile());
-            String next = apply(authority);
+            String next;
+            try (Closeable _ = authority.lock()) {
+                next = apply(authority);
+            }
             print(
                     Output.object()
                             .put("dir", authority.folder().dir().toString())

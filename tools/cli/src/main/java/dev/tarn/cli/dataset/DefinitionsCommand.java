@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.TextFormat;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
+import dev.tarn.cli.StateAge;
 import dev.tarn.client.Admin;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -61,6 +65,7 @@ abstract class DefinitionsCommand extends AdminCommand {
     static final class Save extends DefinitionsCommand {
         @Override
         protected void run(Admin admin) throws IOException {
+            StateAge age = StateAge.ask(admin, cluster());
             List<Definition> saved = chosen(new TreeMap<>(admin.state().getDatasetsMap())
                     .values().stream().map(Save::definition).toList());
             Definitions all = Definitions.newBuilder()
@@ -73,12 +78,20 @@ abstract class DefinitionsCommand extends AdminCommand {
                     StandardOpenOption.CREATE_NEW,
                     StandardOpenOption.SYNC);
             report(saved, "Saved the definitions of %s in %s.");
+            age.doubt().ifPresent(this::note);
+            if (age.mayLackChanges()) {
+                note("The other regions may have datasets or schemas that the file lacks.");
+                markFailed();
+            }
         }
 
         private static Definition definition(Dataset dataset) {
             return Definition.newBuilder()
                     .setSpec(dataset.getSpec())
-                    .addAllSchemas(dataset.getSchemasList())
+                    .addAllSchemas(IntStream.range(0, dataset.getSchemasCount())
+                            .filter(index -> !dataset.getUnshownSchemasList().contains(index + 1))
+                            .mapToObj(dataset::getSchemas)
+                            .toList())
                     .setQuota(dataset.getQuota())
                     .build();
         }
@@ -89,15 +102,60 @@ abstract class DefinitionsCommand extends AdminCommand {
         @Override
         protected void run(Admin admin) throws IOException {
             List<Definition> wanted = chosen(read().getDatasetsList());
+            List<Definition> restored = new ArrayList<>();
             for (Definition definition : wanted) {
                 String name = definition.getSpec().getName();
                 note("Restoring " + name);
-                Dataset dataset = await(admin.defineDataset(definition.getSpec(), definition.getSchemasList()));
-                if (!dataset.getQuota().equals(definition.getQuota())) {
-                    await(admin.setQuota(name, definition.getQuota()));
+                try {
+                    restore(admin, definition);
+                    restored.add(definition);
+                } catch (TarnException e) {
+                    if (e.code() != ErrorCode.CONFLICT && e.code() != ErrorCode.INVALID) {
+                        throw e;
+                    }
+                    note(name + " is not restored: " + e.getMessage());
+                    markFailed();
                 }
             }
-            report(wanted, "Restored %s from %s.");
+            report(restored, "Restored %s from %s.");
+        }
+
+        private static void restore(Admin admin, Definition definition) {
+            DatasetSpec spec = definition.getSpec();
+            Dataset dataset = await(admin.defineDataset(
+                    spec, acceptedHistory(definition), found -> requireSameSettings(found.getSpec(), spec)));
+            if (!dataset.getQuota().equals(definition.getQuota())) {
+                await(admin.setQuota(spec.getName(), definition.getQuota()));
+            }
+        }
+
+        private static void requireSameSettings(DatasetSpec found, DatasetSpec saved) {
+            List<String> differing = DatasetSpec.getDescriptor().getFields().stream()
+                    .filter(field -> !found.getField(field).equals(saved.getField(field)))
+                    .map(field -> field.getName() + " is " + found.getField(field) + ", not " + saved.getField(field))
+                    .toList();
+            if (!differing.isEmpty()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A dataset of that name exists with other settings: " + String.join("; ", differing));
+            }
+        }
+
+        /**
+         * Release 0.1.0 had looser rules, so the history starts anew at a schema that can't follow the earlier ones now.
+         * An export has only the newest.
+         */
+        private static List<String> acceptedHistory(Definition definition) {
+            Dataset.Builder history = Dataset.newBuilder().setSpec(definition.getSpec());
+            for (String schema : definition.getSchemasList()) {
+                try {
+                    DatasetCodec.of(history.build()).schemas().checkNext(schema);
+                } catch (TarnException refused) {
+                    history.clearSchemas();
+                }
+                history.addSchemas(schema);
+            }
+            return history.getSchemasList();
         }
 
         private Definitions read() throws IOException {

@@ -4,14 +4,17 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tarn.cli.Output;
+import dev.tarn.cli.StateAge;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Save what a dataset reads as, streamed writes included. It needs no log.")
 public final class ExportCommand extends Subcommand {
     private static final long LOG_TIMEOUT_S = 15;
+    private static final int ROUNDS = 3;
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
     String name;
@@ -45,33 +49,75 @@ public final class ExportCommand extends Subcommand {
     @Nullable
     String batch;
 
+    @Option(names = "--confirm", description = "End well though an Avro file lacks what a restore would need.")
+    boolean confirm;
+
     @Override
     protected void run() throws IOException {
         checkUsage(() -> ExportFile.checkName(file));
         try (TarnClient client = connect()) {
-            Dataset dataset = await(client.admin().describe(name));
-            try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset))) {
-                if (batch == null) {
-                    exportCurrent(client, dataset, out);
-                } else {
-                    new BatchScan(client, dataset, out).run(find(dataset, batch));
-                    long rows = out.finish();
-                    print(Output.object().put("rows", rows), saved(rows) + ".");
-                }
+            if (batch != null) {
+                exportBatch(client, batch);
+                return;
+            }
+            for (int round = 1; !exportCurrent(client, round == ROUNDS); round++) {
+                note("The version was retired during the export. Starting over with the current one.");
             }
         }
     }
 
-    private void exportCurrent(TarnClient client, Dataset dataset, ExportFile out) throws IOException {
-        ServerScan.StreamEnds ends = streamEnds(dataset);
-        ServerScan scan = new ServerScan(client, dataset, ends, out);
-        scan.run();
-        long rows = out.finish();
+    private void exportBatch(TarnClient client, String wanted) throws IOException {
+        Dataset dataset = await(client.admin().describe(name));
+        Push push = find(dataset, wanted);
+        try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age(push, push.getAsOfMs()))) {
+            new BatchScan(client, dataset, out).run(push);
+            long rows = out.finish();
+            print(Output.object().put("rows", rows), saved(rows) + ".");
+        }
+    }
+
+    /** False if it must start over. */
+    private boolean exportCurrent(TarnClient client, boolean lastTry) throws IOException {
+        StateAge state = StateAge.ask(client.admin(), cluster());
+        long stateNanos =
+                System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
+        Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
+        Version version = States.currentVersion(dataset);
+        Exported age = age(
+                States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance()),
+                dataset.getStreamed()
+                        ? Math.max(version.getAsOfMs(), System.currentTimeMillis())
+                        : version.getAsOfMs());
+        try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age)) {
+            ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
+            try {
+                scan.run();
+            } catch (TarnException e) {
+                if (lastTry || !scan.isRetired()) {
+                    throw e;
+                }
+                return false;
+            }
+            long rows = out.finish();
+            long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stateNanos);
+            report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
+            return true;
+        }
+    }
+
+    private static Exported age(Push push, long asOfMs) {
+        Exported.Builder age = Exported.newBuilder().setAsOfMs(asOfMs);
+        return (push.hasEventsFromMs() ? age.setEventsFromMs(push.getEventsFromMs()) : age).build();
+    }
+
+    private void report(ServerScan scan, Dataset dataset, long rows, StateAge state, long lagMs) {
         long version = States.currentVersion(dataset).getNumber();
-        long lagMs = scan.lagMs();
         ObjectNode document =
                 Output.object().put("rows", rows).put("version", version).put("lag_ms", lagMs);
-        document.put("log_answered", ends != null).putArray("oversized_keys").addAll(scan.oversizedKeys());
+        scan.gaps().forEach(document.putArray("not_kept")::add);
+        document.put("log_answered", scan.isCurrent() && state.doubt().isEmpty())
+                .putArray("oversized_keys")
+                .addAll(scan.oversizedKeys());
         String lag = lagMs == GetReply.UNKNOWN_LAG_MS ? "an unknown lag" : "a lag of %,d ms".formatted(lagMs);
         print(document, saved(rows) + ", from version " + version + " with " + lag + ".");
         if (!scan.partitionsBeforeLoss().isEmpty()) {
@@ -79,7 +125,18 @@ public final class ExportCommand extends Subcommand {
                     + " that were saved since are in the log alone, and are read once the loss is accepted.");
         }
         if (!scan.oversizedKeys().isEmpty()) {
-            note("These keys are left out, since their rows are too large for a reply: " + scan.oversizedKeys());
+            note("These keys are left out, since their rows are too large to be read, or to be loaded again: "
+                    + scan.oversizedKeys());
+            markFailed();
+        }
+        state.doubt().ifPresent(this::note);
+        if (!scan.isCurrent()) {
+            note(
+                    "The log doesn't confirm that no write is missing, so the export has what the furthest replicas hold.");
+        }
+        if (!scan.gaps().isEmpty() && !confirm) {
+            note("A restore from this file would not bring back " + String.join("; nor ", scan.gaps())
+                    + ". To accept that, add --confirm");
             markFailed();
         }
     }
@@ -102,7 +159,6 @@ public final class ExportCommand extends Subcommand {
             if (e.code() == ErrorCode.FORBIDDEN) {
                 throw e;
             }
-            note("The log doesn't say where the stream ends, so the export has what the furthest replicas hold.");
             return null;
         }
     }

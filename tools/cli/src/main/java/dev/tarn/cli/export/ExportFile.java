@@ -1,5 +1,7 @@
 package dev.tarn.cli.export;
 
+import dev.tarn.input.ExportMark;
+import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.AvroRows;
@@ -37,7 +39,8 @@ public final class ExportFile implements Closeable {
     private final DataFileWriter<Object> avro = new DataFileWriter<>(new GenericDatumWriter<>());
     private long rows;
 
-    public ExportFile(Path file, DatasetCodec codec) throws IOException {
+    /** @param age goes into an Avro file, for the push that restores it */
+    public ExportFile(Path file, DatasetCodec codec, Exported age) throws IOException {
         checkName(file);
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
@@ -52,6 +55,7 @@ public final class ExportFile implements Closeable {
         out = new BufferedOutputStream(
                 name(file).endsWith(".gz") ? new GZIPOutputStream(stored, BUFFER_BYTES) : stored, BUFFER_BYTES);
         if (avroRows != null) {
+            ExportMark.write(age, avro);
             avro.setCodec(CodecFactory.zstandardCodec(ZSTD_LEVEL, true)).create(avroRows.schema(), out);
         }
     }
@@ -75,6 +79,11 @@ public final class ExportFile implements Closeable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Only Avro is meant to restore a dataset. */
+    boolean isBackup() {
+        return avroRows != null;
     }
 
     /** Whether it can take values of schemas that are newer than the export. */

@@ -37,11 +37,12 @@ public final class ServerScan {
     private static final int PARTITIONS_AT_ONCE = 4;
     private static final int ROUNDS = 5;
     private static final Duration PAUSE = Duration.ofSeconds(3);
+    private static final Duration PROOF_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration PROOF_PAUSE = Duration.ofMillis(100);
 
     /**
-     * Where the stream ended.
-     *
-     * @param askedNanos every write that was saved before then lies below the offsets
+     * Where the log said that the stream ends. A leader that was deposed says too little, so only a replica's lag can
+     * prove that nothing from before the question is missing.
      */
     public record StreamEnds(List<Long> offsets, long askedNanos) {}
 
@@ -49,6 +50,7 @@ public final class ServerScan {
     private final Dataset dataset;
     private final @Nullable StreamEnds ends;
     private final ExportFile out;
+    private final BackupGaps gaps;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
@@ -59,6 +61,7 @@ public final class ServerScan {
         this.dataset = dataset;
         this.ends = ends;
         this.out = out;
+        gaps = new BackupGaps(dataset);
     }
 
     public void run() {
@@ -74,7 +77,17 @@ public final class ServerScan {
                 GetReply.UNKNOWN_LAG_MS, 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - freshAsOfNanos.get()));
     }
 
-    /** Of the rows that are left out, because no reply could hold them. */
+    /** Whether it is proven to have every write that was saved before it began. */
+    public boolean isCurrent() {
+        return ends != null && freshAsOfNanos.get() - ends.askedNanos() >= 0;
+    }
+
+    /** What a restore from the file would not bring back. */
+    List<String> gaps() {
+        return out.isBackup() ? gaps.list() : List.of();
+    }
+
+    /** Of the rows that are left out, because no reply could hold them, or no loader take them back. */
     public List<JsonNode> oversizedKeys() {
         return oversizedKeys;
     }
@@ -89,14 +102,12 @@ public final class ServerScan {
         try {
             Spool spool = new Spool(out.newTemporary());
             try {
-                fetch(partition, spool);
+                long provenNanos = fetch(partition, spool);
                 copy(spool.file);
                 if (spool.beforeLoss) {
                     partitionsBeforeLoss.add(partition);
                 }
-                return ends == null || spool.beforeLoss
-                        ? spool.freshAsOfNanos
-                        : Math.max(spool.freshAsOfNanos, ends.askedNanos());
+                return spool.beforeLoss ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, provenNanos);
             } finally {
                 Files.delete(spool.file);
             }
@@ -105,19 +116,54 @@ public final class ServerScan {
         }
     }
 
-    private void fetch(int partition, Spool spool) {
+    private long fetch(int partition, Spool spool) {
         for (int round = 1; ; round++) {
             try {
-                client.admin()
-                        .scan(dataset, partition)
-                        .run(client.region(), ends == null ? 0 : ends.offsets().get(partition), spool);
-                return;
+                PartitionScan scan = client.admin().scan(dataset, partition);
+                long provenNanos = awaitProof(scan);
+                scan.run(client.region(), ends == null ? 0 : ends.offsets().get(partition), spool);
+                return provenNanos;
             } catch (TarnException e) {
-                if (round == ROUNDS || (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED)) {
+                if (round == ROUNDS
+                        || isRetired()
+                        || (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.OVERLOADED)) {
                     throw e;
                 }
                 Uninterruptibles.sleepUninterruptibly(PAUSE);
             }
+        }
+    }
+
+    /** Returns the time before which the furthest replica has every saved write. */
+    private long awaitProof(PartitionScan scan) {
+        while (true) {
+            long nowNanos = System.nanoTime();
+            long provenNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(scan.leastLagMs());
+            if (ends == null
+                    || provenNanos - ends.askedNanos() >= 0
+                    || nowNanos - ends.askedNanos() > PROOF_PATIENCE.toNanos()) {
+                return provenNanos;
+            }
+            Uninterruptibles.sleepUninterruptibly(PROOF_PAUSE);
+        }
+    }
+
+    /** Whether the version has been given up since the export began. */
+    boolean isRetired() {
+        long version = States.currentVersion(dataset).getNumber();
+        return States.dataset(client.admin().state(), dataset.getId())
+                .filter(now -> now.getVersionsList().stream().noneMatch(kept -> kept.getNumber() == version))
+                .isPresent();
+    }
+
+    private void add(DatasetCodec codec, byte[] key, byte[] value) {
+        if (out.isBackup() && !BackupGaps.fits(value)) {
+            oversizedKeys.add(codec.keys().toJson(key));
+            return;
+        }
+        out.add(codec, key, value);
+        if (out.isBackup()) {
+            gaps.addRow(codec, value);
         }
     }
 
@@ -126,10 +172,11 @@ public final class ServerScan {
             for (RowPage page = RowPage.parseDelimitedFrom(in); page != null; page = RowPage.parseDelimitedFrom(in)) {
                 DatasetCodec codec = codecWith(page.getSchemas());
                 page.getRowsList()
-                        .forEach(row -> out.add(
+                        .forEach(row -> add(
                                 codec,
                                 row.getKey().toByteArray(),
                                 row.getValue().toByteArray()));
+                gaps.addUnfinished(page.getUnfinishedKeys());
                 page.getOversizedKeysList()
                         .forEach(key -> oversizedKeys.add(codec.keys().toJson(key.toByteArray())));
             }

@@ -78,7 +78,7 @@ public final class PushCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        AsOf time = checkUsage(this::asOf);
+        AsOf given = checkUsage(this::asOf);
         if (canary != null && hold) {
             throw wrongUsage("Give --hold or --canary, not both");
         }
@@ -89,6 +89,8 @@ public final class PushCommand extends Subcommand {
         }
         try (files;
                 TarnClient client = connect()) {
+            AsOf time =
+                    asOf != null ? given : files.exported().map(AsOf::exported).orElse(given);
             PushJob job = await(PushJob.begin(client, name, time, files.listedBytes()));
             PushResult result =
                     new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions());

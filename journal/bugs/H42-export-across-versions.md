@@ -1,0 +1,15 @@
+# H42: an export failed if its version was retired
+
+**Found by** a tester, a model: report leads.md.
+
+**How it showed.** After two pushes it ended with "doesn't hold version 1 whole".
+
+**Cause.** Nothing keeps a version for an export.
+
+**Fix.** It starts over with the current version, twice at most.
+
+**Options.** Keeping the version needs a record in the control log, and an export must work without that.
+
+**Cost.** An export that takes longer than a version is kept still fails, after three tries.
+
+**Test.** `BackupIT.anExportStartsOverWhenItsVersionIsRetired`.

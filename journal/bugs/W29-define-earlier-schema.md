@@ -1,0 +1,13 @@
+# W29: defining an earlier schema again changed nothing
+
+**Found by** a tester, a model: report clients.md.
+
+**How it showed.** After A, B and A again, reads still showed B, which broke a reverted `feast apply`.
+
+**Cause.** Adding a text that the dataset has is a repeat.
+
+**Fix.** The last schema goes through `Schemas.asNewest`, as with `tarn dataset schema`.
+
+**Cost.** None.
+
+**Test.** `AdminAnswersTest.definingAnEarlierSchemaMakesItTheNewest`.

@@ -1,0 +1,72 @@
+package dev.tarn.cli.export;
+
+import dev.tarn.cli.Output;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What a dataset has that a restore from its Avro export would not bring back. Any thread may call. */
+final class BackupGaps {
+    private final Dataset dataset;
+    private final Set<String> removedFields = new ConcurrentSkipListSet<>();
+    private final LongAdder unfinished = new LongAdder();
+    private final LongAdder unordered = new LongAdder();
+
+    BackupGaps(Dataset dataset) {
+        this.dataset = dataset;
+    }
+
+    /** Whether a loader would take the row back. One that it refuses would keep it from taking any. */
+    static boolean fits(byte[] value) {
+        return value.length <= Limits.VALUE_BYTES;
+    }
+
+    void addRow(DatasetCodec codec, byte[] value) {
+        if (codec.isBytes()) {
+            return;
+        }
+        removedFields.addAll(codec.values().removedFields(value));
+        if (isLoadedByWrite()
+                && !dataset.getSpec().getOrderBy().isEmpty()
+                && codec.orderColumn().ofValue(ByteBuffer.wrap(value)).isEmpty()) {
+            unordered.increment();
+        }
+    }
+
+    void addUnfinished(long keys) {
+        unfinished.add(keys);
+    }
+
+    List<String> list() {
+        List<String> gaps = new ArrayList<>();
+        if (unfinished.sum() > 0) {
+            gaps.add("the updates of " + Output.count(unfinished.sum(), "key") + " without a required field yet");
+        }
+        if (!removedFields.isEmpty()) {
+            gaps.add("the values of the removed fields " + removedFields);
+        }
+        if (expires() && States.hasPushedRows(dataset, States.currentVersion(dataset))) {
+            gaps.add("which values expire: after `tarn push` none would, and after `tarn write` all");
+        }
+        if (unordered.sum() > 0) {
+            gaps.add("the expiry of its values: `tarn write` refuses " + Output.count(unordered.sum(), "row")
+                    + " without an order, so only `tarn push` takes it");
+        }
+        return gaps;
+    }
+
+    private boolean isLoadedByWrite() {
+        return expires() && !States.hasPushedRows(dataset, States.currentVersion(dataset));
+    }
+
+    private boolean expires() {
+        return dataset.getSpec().getTtlMs() > 0 && dataset.getStreamed();
+    }
+}

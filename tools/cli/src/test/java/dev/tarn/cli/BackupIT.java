@@ -1,0 +1,212 @@
+package dev.tarn.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
+import dev.tarn.client.RecordWrite;
+import dev.tarn.client.TarnClient;
+import dev.tarn.local.LocalNode;
+import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.States;
+import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup brings back what the dataset had, or says what it can't keep. */
+@Tag("long")
+class BackupIT {
+    private static final String ID = "{'name':'id','type':'string'}";
+    private static final String A = "{'name':'a','type':'long'}";
+    private static final String B = "{'name':'b','type':'long'}";
+    private static final String ITEMS = "{'name':'items','type':{'type':'array','items':'string'},'default':[]}";
+
+    private final TestCluster cluster = TestCluster.shared();
+    private final TarnClient client = TarnClient.connect(cluster.config(), "east");
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void close() {
+        client.close();
+    }
+
+    @Test
+    void anExportNamesWhatARestoreWouldLackAndWritesTheRest() throws IOException {
+        create("gaps", schema(ID, A, B, ITEMS, "{'name':'gone','type':['null','long'],'default':null}"), "--ttl", "1d");
+        cluster.tarn("push", "gaps", file("night.jsonl", "{'id':'pushed','a':1,'b':2,'items':[],'gone':3}"));
+        cluster.tarn("dataset", "schema", "gaps", file("next.avsc", schema(ID, A, B, ITEMS)));
+        write("gaps", RecordWrite.set("unfinished", Map.of("a", 1)));
+        write("gaps", RecordWrite.set("grown", Map.of("a", 1, "b", 2)));
+        for (int i = 0; i < 3; i++) {
+            write("gaps", RecordWrite.append("grown", Map.of("items", List.of("x".repeat(6 << 20))), 9));
+        }
+
+        CommandResult result = cluster.run("export", "gaps", path("gaps.avro"));
+
+        assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+        assertThat(result.stderr())
+                .contains("1 key without a required field", "removed fields [gone]", "which values expire", "grown");
+        assertThat(cluster.tarn("push", "gaps", path("gaps.avro"), "--as-of", "now", "--confirm")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aRestoredVersionKeepsItsEventTimesAndRefusesAnOlderPush() throws IOException {
+        Instant midnight = Instant.now().minus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);
+        String night = file("night.jsonl", "{'id':'k','a':1}");
+        create("dated", schema(ID, A), "--rewind", "1h");
+        cluster.tarn("push", "dated", night, "--as-of", midnight.toString());
+        write("dated", RecordWrite.put("k", Map.of("a", 2)));
+        cluster.tarn("dataset", "save", path("datasets.txt"), "dated");
+        cluster.tarn("export", "dated", path("dated.avro"));
+        cluster.tarn("dataset", "delete", "dated", "--confirm");
+
+        cluster.tarn("dataset", "restore", path("datasets.txt"));
+        cluster.tarn("push", "dated", path("dated.avro"));
+
+        Dataset restored = TarnClient.await(client.admin().describe("dated"));
+        assertThat(States.push(restored, States.currentVersion(restored).getPushId())
+                        .orElseThrow()
+                        .getEventsFromMs())
+                .isEqualTo(midnight.toEpochMilli());
+        CommandResult older = cluster.run("push", "dated", night, "--as-of", "10m");
+        assertThat(older.exitCode()).as(older.toString()).isEqualTo(1);
+        assertThat(older.stderr()).contains("before version 1");
+    }
+
+    @Test
+    void aRestoreRefusesOtherSettingsAndGoesOnWithAHistoryOfTheFirstRelease() throws IOException {
+        create("other", schema(ID, A), "--ttl", "1d");
+        String views = schema(ID, "{'name':'views','type':['null','long'],'default':null}");
+        String renamed = schema(ID, "{'name':'visits','aliases':['views'],'type':['null','long'],'default':null}");
+        String visits = schema(ID, "{'name':'visits','type':['null','long'],'default':null}");
+        String saved = Files.writeString(
+                        dir.resolve("datasets.txt"), """
+                        format: 1
+                        datasets { spec { name: "other" partitions: 1 key_columns: "id" } schemas: '%s' }
+                        datasets { spec { name: "old" partitions: 1 key_columns: "id" } schemas: ['%s', '%s', '%s'] }
+                        """.formatted(schema(ID, A), views, renamed, visits))
+                .toString();
+
+        CommandResult result = cluster.run("dataset", "restore", saved);
+
+        assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+        assertThat(result.stderr()).contains("other is not restored", "ttl_ms");
+        assertThat(TarnClient.await(client.admin().describe("old")).getSchemasList())
+                .endsWith(visits);
+    }
+
+    @Test
+    void anExportStartsOverWhenItsVersionIsRetired() throws Exception {
+        cluster.tarn("dataset", "create", "moving", "--key", "id", "--partitions", "24", "--schema", schema(ID, A));
+        cluster.tarn("push", "moving", file("1.jsonl", "{'id':'k','a':1}"));
+        Path out = Files.createDirectory(dir.resolve("out"));
+        Process export = cluster.command(
+                        "export", "moving", out.resolve("rows.jsonl").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("export.log").toFile())
+                .start();
+        try {
+            await().atMost(Duration.ofMinutes(2))
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> out.toFile().list().length > 0);
+            Signals.send("STOP", export);
+            cluster.tarn("push", "moving", file("2.jsonl", "{'id':'k','a':2}"));
+            cluster.tarn("push", "moving", file("3.jsonl", "{'id':'k','a':3}"));
+            Signals.send("CONT", export);
+            assertThat(export.waitFor())
+                    .as(Files.readString(dir.resolve("export.log")))
+                    .isZero();
+        } finally {
+            export.destroyForcibly().waitFor();
+        }
+        assertThat(Files.readAllLines(out.resolve("rows.jsonl"))).hasSize(1);
+    }
+
+    @Test
+    void aRegionThatIsAloneSaysHowOldItsBackupMayBe() throws Exception {
+        create("alone", schema(ID, A));
+        write("alone", RecordWrite.put("k", Map.of("a", 1)));
+        String region = regionOfStreamLeader("alone");
+        List<LocalNode> others = cluster.local().nodes(node -> !node.region().equals(region));
+        cluster.local().kill(others);
+        long aloneNanos = System.nanoTime();
+        CompletableFuture<CommandResult> saved = CompletableFuture.supplyAsync(
+                () -> cluster.run("dataset", "save", path("alone.txt"), "--region", region));
+        Thread.sleep(5_000);
+        long aloneMs = (System.nanoTime() - aloneNanos) / 1_000_000;
+
+        JsonNode export = cluster.tarn("export", "alone", path("alone.jsonl"), "--region", region);
+
+        assertThat(export.get("rows").asInt()).isEqualTo(1);
+        assertThat(export.get("log_answered").asBoolean()).isFalse();
+        assertThat(export.get("lag_ms").asLong()).isGreaterThan(aloneMs);
+        assertThat(saved.get().exitCode()).as(saved.get().toString()).isEqualTo(1);
+        assertThat(saved.get().stderr()).contains("1 of 3 regions");
+        assertThat(dir.resolve("alone.txt")).content().contains("alone");
+    }
+
+    /** Once it has served what the stream holds. */
+    private String regionOfStreamLeader(String name) throws Exception {
+        assertThat(Exports.rows(cluster, name)).hasSize(1);
+        String id = HexFormat.of()
+                .toHexDigits(TarnClient.await(client.admin().describe(name)).getId());
+        try (Admin kafka = Admin.create(Map.of(
+                "bootstrap.servers", cluster.config().nodes(Role.LOG).getFirst().address()))) {
+            String topic = kafka.listTopics().names().get().stream()
+                    .filter(known -> known.endsWith("stream-" + id))
+                    .findFirst()
+                    .orElseThrow();
+            return kafka.describeTopics(List.of(topic))
+                    .allTopicNames()
+                    .get()
+                    .get(topic)
+                    .partitions()
+                    .getFirst()
+                    .leader()
+                    .rack();
+        }
+    }
+
+    private void write(String dataset, RecordWrite write) {
+        TarnClient.await(client.admin().describe(dataset));
+        client.records(dataset).write(List.of(write));
+    }
+
+    private void create(String name, String schema, String... options) {
+        String[] create = {"dataset", "create", name, "--key", "id", "--partitions", "1", "--schema", schema};
+        cluster.tarn(ObjectArrays.concat(create, options, String.class));
+    }
+
+    private static String schema(String... fields) {
+        return ("{'type':'record','name':'R','fields':[" + String.join(",", fields) + "]}").replace('\'', '"');
+    }
+
+    private String file(String name, String text) throws IOException {
+        return Files.writeString(dir.resolve(name), text.replace('\'', '"')).toString();
+    }
+
+    private String path(String name) {
+        return dir.resolve(name).toString();
+    }
+}
