@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeRecordViewTest {
     private static final String SCHEMA = """
             {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
-              {"name": "text", "type": "string"}, {"name": "v", "type": {"type": "array", "items": "float"}}]}""";
+              {"name": "text", "type": "string"}, {"name": "v", "type": {"type": "array", "items": "float"},
+              "default": []}]}""";
     private static final String KEY = Rig.keys(1).getFirst();
     private static final View SCORE = new View.Score("v", View.Metric.DOT, new float[] {2});
     private static final List<String> FIELDS = List.of("v");
@@ -56,6 +57,22 @@ class LargeRecordViewTest {
         expect(1, 3);
         write(Rig.record(KEY).setDelete(true));
         assertThat(read(2, SCORE).outcomes()).containsExactly(GetReply.Outcome.ABSENT);
+    }
+
+    @Test
+    void aScoreOfARenamedFieldDoesNotChangeWhatAGetOfItReturns() {
+        rig.pushVersion(101, List.of(Map.entry(KEY, value(5000, 1))), "a", "b", "c", "w");
+        rig.change(dataset -> dataset.addSchemas(SCHEMA.replace("\"v\"", "\"w\", \"aliases\": [\"v\"]")));
+        rig.loop.runFor(2_000);
+        List<String> renamed = List.of("w");
+        read(1, new View.Score("w", View.Metric.DOT, new float[] {2}));
+        byte[] projected = read(1, new View.Fields(renamed)).values()[0];
+        assertThat(DatasetCodec.of(rig.dataset())
+                        .values()
+                        .reader(renamed)
+                        .toRecord(projected)
+                        .get("w"))
+                .isEqualTo(List.of(1f));
     }
 
     private byte[] value(int textBytes, float element) {

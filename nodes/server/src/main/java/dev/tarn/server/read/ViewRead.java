@@ -30,6 +30,8 @@ final class ViewRead {
         HashStream64 subject = Hashing.xxh3_64().hashStream();
         subject.putLong(dataset.dataset().getId())
                 .putInt(dataset.codec().schemas().currentId());
+        // A score and a projection of one field may need different parts of the record.
+        subject.putBoolean(view instanceof View.Score);
         fields.forEach(subject::putString);
         excerpts.prepare(keys, subject.getAsLong());
     }
