@@ -32,7 +32,14 @@ final class Quotas {
     }
 
     private Debt debtOf(Dataset dataset) {
-        return debts.computeIfAbsent(dataset.getId(), id -> new Debt());
+        Quota quota = dataset.getQuota();
+        Debt debt = debts.get(dataset.getId());
+        // A debt is a time at one quota's rate, and means nothing under another.
+        if (debt == null || !debt.quota.equals(quota)) {
+            debt = new Debt(quota);
+            debts.put(dataset.getId(), debt);
+        }
+        return debt;
     }
 
     private static boolean isLimited(Quota quota) {
@@ -44,7 +51,12 @@ final class Quotas {
     }
 
     private static final class Debt {
+        final Quota quota;
         private double paidOffAtMs = Double.NEGATIVE_INFINITY;
+
+        Debt(Quota quota) {
+            this.quota = quota;
+        }
 
         synchronized boolean isSmall(long nowMs) {
             paidOffAtMs = Math.max(paidOffAtMs, (double) nowMs);
