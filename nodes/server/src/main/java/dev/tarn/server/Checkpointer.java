@@ -74,18 +74,21 @@ final class Checkpointer {
         activity.repeat(
                 REVIEW_MS,
                 () -> state.get().getDatasetsMap().values().stream()
-                        .filter(dataset -> !busy.contains(dataset.getId()) && due(dataset) && inCharge(dataset))
+                        .filter(dataset ->
+                                !busy.contains(dataset.getId()) && due(state.get(), dataset) && inCharge(dataset))
                         .sorted(Comparator.comparingLong(Dataset::getId))
                         .forEach(this::begin));
     }
 
-    /** A version's age is counted in control records, which are nearly all heartbeats. */
-    private boolean due(Dataset dataset) {
-        long records =
-                state.get().getNextOffset() - States.currentVersion(dataset).getActivatedOffset();
-        long ageMs = records * States.HEARTBEAT_MS / Math.max(1, state.get().getRegionsCount());
+    /** A version's age is counted in heartbeats. One from format 1 has no count, and the records since bound it. */
+    static boolean due(ClusterState state, Dataset dataset) {
+        Version current = States.currentVersion(dataset);
+        long heartbeats = Math.min(
+                state.getHeartbeats() - current.getActivatedHeartbeats(),
+                state.getNextOffset() - current.getActivatedOffset());
+        long ageMs = heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
         return dataset.getStreamed()
-                && States.upgraded(state.get())
+                && States.upgraded(state)
                 && ageMs >= intervalMs(dataset.getSpec())
                 && dataset.getPushesList().stream().noneMatch(States::running);
     }

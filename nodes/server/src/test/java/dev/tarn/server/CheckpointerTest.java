@@ -1,0 +1,24 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Version;
+import dev.tarn.protocol.control.States;
+import org.junit.jupiter.api.Test;
+
+class CheckpointerTest {
+    @Test
+    void otherRecordsOfTheControlLogDontAgeAVersion() {
+        Dataset dataset = Dataset.newBuilder()
+                .setStreamed(true)
+                .setSpec(DatasetSpec.newBuilder().setCheckpointMs(100 * States.HEARTBEAT_MS))
+                .addVersions(Version.newBuilder().setActivatedOffset(70).setActivatedHeartbeats(50))
+                .build();
+        ClusterState.Builder busy = ClusterState.newBuilder().setLogId(1).setNextOffset(10_000);
+        assertThat(Checkpointer.due(busy.setHeartbeats(149).build(), dataset)).isFalse();
+        assertThat(Checkpointer.due(busy.setHeartbeats(150).build(), dataset)).isTrue();
+    }
+}
