@@ -138,6 +138,11 @@ final class FileAppender {
         });
     }
 
+    /** What the file has from here on is not yet its own: a spare's zeros, or nothing. */
+    long written() {
+        return written;
+    }
+
     /** Makes sure that the file holds the bytes below a position. */
     void writeUpTo(long position) {
         if (position > written) {

@@ -65,7 +65,7 @@ final class Format1Upgrade {
     }
 
     private static boolean isFormat1(Path segment) {
-        try (FrameReader reader = new FrameReader(segment, 0, Disk.size(segment), _ -> {})) {
+        try (FrameReader reader = new FrameReader(segment, 0, Disk.size(segment))) {
             Frame frame = reader.nextIfIntact();
             return frame != null && frame.format() == Frame.FIRST_FORMAT;
         }

@@ -50,7 +50,7 @@ final class FrameFile {
         if (found == 0) {
             return;
         }
-        try (FrameReader reader = new FrameReader(path, 0, found, _ -> {})) {
+        try (FrameReader reader = new FrameReader(path, 0, found)) {
             for (Frame frame = reader.nextIfIntact();
                     frame != null && frame.from() == to && wanted.test(frame);
                     frame = reader.nextIfIntact()) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,12 @@ final class FrameReader implements AutoCloseable {
     private byte[] bytes = new byte[Frame.HEADER_BYTES];
     private long position;
 
-    /** @param beforeReading is told up to which position the file is about to be read */
-    FrameReader(Path path, long start, long end, LongConsumer beforeReading) {
-        this(path, start, end, beforeReading, buffered(path, start, end));
+    /** For a range that doesn't change. */
+    FrameReader(Path path, long start, long end) {
+        this(path, start, end, _ -> {}, buffered(path, start, end, () -> end));
     }
 
+    /** @param beforeReading is told up to which position the file is about to be read */
     private FrameReader(Path path, long start, long end, LongConsumer beforeReading, InputStream in) {
         this.beforeReading = beforeReading;
         this.path = path;
@@ -41,15 +43,26 @@ final class FrameReader implements AutoCloseable {
 
     /** For a file that the appender writes. */
     static FrameReader of(Path path, long start, long end, FileAppender appender) {
-        return appender.isDirect()
-                ? new FrameReader(
-                        path, start, end, appender::writeUpTo, new DirectInput(path, start, appender::cachedFrom))
-                : new FrameReader(path, start, end, appender::writeUpTo);
+        InputStream in = appender.isDirect()
+                ? new DirectInput(path, start, appender::cachedFrom, appender::written)
+                : buffered(path, start, end, appender::written);
+        return new FrameReader(path, start, end, appender::writeUpTo, in);
     }
 
-    private static InputStream buffered(Path path, long start, long end) {
+    /** It reads ahead no further than the file is written. */
+    private static InputStream buffered(Path path, long start, long end, LongSupplier written) {
         try {
-            FileInputStream file = new FileInputStream(path.toFile());
+            FileInputStream file = new FileInputStream(path.toFile()) {
+                private long next = start;
+
+                @Override
+                public int read(byte[] target, int at, int length) throws IOException {
+                    int wanted = Math.clamp(written.getAsLong() - next, 0, length);
+                    int read = wanted == 0 ? -1 : super.read(target, at, wanted);
+                    next += Math.max(0, read);
+                    return read;
+                }
+            };
             file.getChannel().position(start);
             return new BufferedInputStream(file, Math.clamp(end - start, 1, BUFFER_BYTES));
         } catch (IOException e) {

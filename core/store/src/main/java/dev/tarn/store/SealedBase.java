@@ -44,7 +44,7 @@ record SealedBase(
     static SealedBase open(Path blocksPath, Path indexPath) {
         long indexBytes = Disk.size(indexPath);
         Frame frame;
-        try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes, _ -> {})) {
+        try (FrameReader reader = new FrameReader(indexPath, 0, indexBytes)) {
             frame = reader.next();
         }
         ByteBuffer header = payload(frame.bytes()).limit(frame.size());

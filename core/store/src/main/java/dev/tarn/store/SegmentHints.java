@@ -65,7 +65,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
         if (bytes == 0) {
             return null;
         }
-        try (FrameReader reader = new FrameReader(path, 0, bytes, _ -> {})) {
+        try (FrameReader reader = new FrameReader(path, 0, bytes)) {
             Frame frame = reader.nextIfIntact();
             SegmentHints hints = frame == null ? null : parse(path, payload(frame));
             return hints != null && hints.size == Disk.size(segment) ? hints : null;
@@ -88,7 +88,7 @@ record SegmentHints(Path path, long seed, int keys, long size, Segment.Summary s
     /** False, with some of the entries indexed, if the file is damaged. */
     boolean load(Segment segment, StreamTable table) {
         segment.hintBytes = Disk.size(path);
-        try (FrameReader reader = new FrameReader(path, 0, segment.hintBytes, _ -> {})) {
+        try (FrameReader reader = new FrameReader(path, 0, segment.hintBytes)) {
             reader.next();
             for (ByteBuffer hints = payload(reader.next()); hints.hasRemaining(); hints = payload(reader.next())) {
                 table.putAll(hints, segment);

@@ -95,6 +95,17 @@ class BaseTest {
         }
     }
 
+    @Test
+    void aSparesZerosAreNotTakenForBlocksThatStillWaitInMemory() {
+        try (Base base = Base.openOver(dir.resolve("base"), spare("retired", 400_000))) {
+            for (int first = 0; base.diskBytes() < 5 << 20; first += 100) {
+                append(base, block(ATTEMPT, first, first + 100));
+            }
+            assertThat(base.read(base.position() / 2, Integer.MAX_VALUE).getTo())
+                    .isEqualTo(base.position());
+        }
+    }
+
     private SpareBase spare(String name, int keys) {
         sealedBase(dir.resolve(name), keys).close();
         SpareBase spare = new SpareBase(dir.resolve(name));

@@ -16,6 +16,7 @@ public final class DirectInput extends InputStream {
 
     private final DirectFile file;
     private final LongSupplier cachedFrom;
+    private final LongSupplier written;
 
     @SuppressWarnings("MustBeClosedChecker") // It is closed with the stream.
     private final Arena arena = Arena.ofConfined();
@@ -25,8 +26,12 @@ public final class DirectInput extends InputStream {
     private long pieceStart;
     private long pieceEnd;
 
-    /** @param cachedFrom the position from which on the file is in the page cache, and may not be on the disk yet */
-    public DirectInput(Path path, long position, LongSupplier cachedFrom) {
+    /**
+     * @param cachedFrom the position from which on the file is in the page cache, and may not be on the disk yet
+     * @param written the position from which on it may still change
+     */
+    public DirectInput(Path path, long position, LongSupplier cachedFrom, LongSupplier written) {
+        this.written = written;
         file = new DirectFile(path);
         this.position = position;
         this.cachedFrom = cachedFrom;
@@ -44,7 +49,9 @@ public final class DirectInput extends InputStream {
             pieceStart = position & -DirectFile.BLOCK_BYTES;
             MemorySegment part = piece.asSlice(0, PIECE_BYTES - pieceStart % PIECE_BYTES);
             boolean cached = pieceStart + part.byteSize() > cachedFrom.getAsLong();
-            pieceEnd = pieceStart + (cached ? file.readCached(part, pieceStart) : file.read(part, pieceStart));
+            long limit = written.getAsLong();
+            pieceEnd = Math.min(
+                    limit, pieceStart + (cached ? file.readCached(part, pieceStart) : file.read(part, pieceStart)));
         }
         if (position >= pieceEnd) {
             return -1;
