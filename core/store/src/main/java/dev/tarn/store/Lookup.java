@@ -57,6 +57,13 @@ public final class Lookup {
         this.coldPages = coldPages;
     }
 
+    /** Throws unless what was looked up since the store had this state was derived from all of its writes. */
+    public static void requireNoGapsSince(StreamStore stream, StreamState earlier) {
+        if (stream.hasHadGapsSince(earlier)) {
+            throw new Failed(ErrorCode.UNAVAILABLE, "The replica is catching up with a compacted feed", null);
+        }
+    }
+
     /** The key's last put, delete or delta, if that is at or above the cut. */
     public @Nullable StreamEntry last(StreamStore store, byte[] key, long cut) {
         read(key, new Source(store, null, cut));
@@ -76,7 +83,7 @@ public final class Lookup {
     /** From the base's index alone, and so wrong for about one absent key in a billion. */
     public boolean seemsInBase(StreamStore stream, Base base, byte[] key) {
         locate(key, new Source(stream, base, NO_STREAM));
-        return batch.locatedBytes(0) > 0;
+        return batch.probe(0).atEntry() || checked(batch.read(0)) != Result.ABSENT;
     }
 
     private void locate(byte[] key, Source source) {
@@ -88,7 +95,10 @@ public final class Lookup {
     private Result read(byte[] key, Source source) {
         locate(key, source);
         ColdEntry cold = coldPages == ColdPagePolicy.MAP ? null : ColdEntry.of(batch.probe(0));
-        Result result = cold == null ? batch.read(0) : read(cold);
+        return checked(cold == null ? batch.read(0) : read(cold));
+    }
+
+    private Result checked(Result result) {
         return switch (result) {
             case FOUND, ABSENT, DELTA -> result;
             case CLOSED -> throw new Failed(ErrorCode.UNAVAILABLE, "The version's files are closed", null);

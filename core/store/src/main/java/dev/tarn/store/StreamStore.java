@@ -40,6 +40,9 @@ public final class StreamStore implements AutoCloseable {
     private StreamState stored;
 
     private volatile StreamState state;
+    /** That of the last chunk, from before the index shows any of it. */
+    private volatile long completeAt;
+
     private volatile boolean closed;
     /** The segment to append to. None after opening, since the recovered ones are mapped without room. */
     private @Nullable Segment tail;
@@ -56,6 +59,7 @@ public final class StreamStore implements AutoCloseable {
         this.state = state;
         this.original = original;
         stored = state;
+        completeAt = state.completeAt();
         compactor = new Compactor(files, policy, table);
     }
 
@@ -87,6 +91,11 @@ public final class StreamStore implements AutoCloseable {
 
     public StreamState state() {
         return state;
+    }
+
+    /** Whether it has since taken a chunk that lacks writes, which compaction dropped. Ask after a look-up. */
+    public boolean hasHadGapsSince(StreamState earlier) {
+        return completeAt > earlier.position();
     }
 
     public Residence residence() {
@@ -367,8 +376,10 @@ public final class StreamStore implements AutoCloseable {
         } else {
             segment = startSegment(chunk, Math.max(limit, size));
         }
+        StreamState next = stored.then(chunk.end());
+        completeAt = next.completeAt();
         table.add(chunk, segment, segment.file.size() - size);
-        stored = stored.then(chunk.end());
+        stored = next;
     }
 
     private Segment startSegment(FeedChunk chunk, long capacity) {

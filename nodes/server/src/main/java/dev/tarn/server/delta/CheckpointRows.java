@@ -3,6 +3,8 @@ package dev.tarn.server.delta;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.Part;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
@@ -100,6 +102,9 @@ public final class CheckpointRows implements AutoCloseable {
                         .setRow(StoredWrites.inline(reader.load(key, delta.getRow())))
                         .build();
             } catch (RowReader.Overwritten _) {
+                if (live.stream().offsetOf(key) < cut) {
+                    throw new TarnException(ErrorCode.CORRUPT, "A delta names a put that its stream store lacks");
+                }
                 return;
             }
         }

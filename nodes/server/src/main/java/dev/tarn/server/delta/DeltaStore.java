@@ -55,16 +55,18 @@ public final class DeltaStore implements AutoCloseable {
 
     /** Folds in some more of what the stream store holds below an offset. False if there was no more. */
     public boolean catchUp(long end, Dataset dataset) {
+        closeBehind = false;
+        long goal = Math.min(end, layers.stream().state().position());
         position = layers.stream().nextWith(StoredWrites.FOLDED, position);
         FeedChunk chunk = position < end ? layers.stream().readFeed(position, sizes.bulkChunk()) : null;
         if (chunk != null) {
             fold(chunk, Math.min(end, chunk.to()), dataset);
         }
-        closeBehind = chunk == null || chunk.encoded().size() < sizes.bulkChunk();
+        closeBehind = position >= goal;
         return chunk != null;
     }
 
-    /** Whether the last step was a short one, so that the stream can wait for the rest. */
+    /** Whether it lacks only what the stream has taken since its last step began. */
     public boolean isCloseBehind() {
         return closeBehind;
     }

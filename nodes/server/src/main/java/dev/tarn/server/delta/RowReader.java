@@ -83,6 +83,8 @@ public final class RowReader {
         StreamEntry entry = found;
         for (int tries = 0; tries < MAX_TRIES && entry != null; tries++) {
             try {
+                // A delta that was folded over a gap may have later additions without the sets before them.
+                Lookup.requireNoGapsSince(layers.stream(), state);
                 return resolve(entry.key(), delta(entry), state, fields, beforeReading);
             } catch (Overwritten _) {
                 entry = find(found.key());

@@ -83,6 +83,11 @@ final class CheckpointWriter {
         if (failure != null) {
             cleanUp();
             result.completeExceptionally(TarnException.from(failure));
+        } else if (replica.halted()
+                || replica.openView().filter(view -> !view.stopped()).isEmpty()) {
+            cleanUp();
+            result.completeExceptionally(
+                    new TarnException(ErrorCode.UNAVAILABLE, replica + " has halted or found damage meanwhile"));
         } else if (step.last() == null) {
             step();
         } else {

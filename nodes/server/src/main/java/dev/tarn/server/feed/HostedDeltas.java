@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A replica's deltas: one store for each push that it serves or may soon. A store is opened once the push's bases are
@@ -94,7 +95,7 @@ final class HostedDeltas {
         Goal aim = goal;
         Map<Long, Layers> readyBefore = ready;
         activity.when(
-                replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset())),
+                nextJob(aim),
                 stepped -> {
                     working = false;
                     if (stepped || !aim.equals(goal)) {
@@ -109,6 +110,25 @@ final class HostedDeltas {
                     work();
                     replica.basesChanged();
                 }));
+    }
+
+    /** The stream waits while a store is attached, so that must not be left to a thread of low priority. */
+    private CompletableFuture<Boolean> nextJob(Goal aim) {
+        for (Map.Entry<Long, Beneath> wanted : aim.wanted().entrySet()) {
+            DeltaStore deltas = open.get(wanted.getKey());
+            if (deltas != null
+                    && !ready.containsKey(wanted.getKey())
+                    && deltas.layers().beneath().equals(wanted.getValue())
+                    && deltas.isCloseBehind()) {
+                return replica.jobs().change(activity, resources.live().work(), () -> {
+                    if (writer.attach(deltas)) {
+                        ready = with(ready, wanted.getKey(), deltas.layers());
+                    }
+                    return true;
+                });
+            }
+        }
+        return replica.jobs().change(activity, resources.slowWork(), () -> step(aim, replica.dataset()));
     }
 
     /** False if the goal was reached already. */
@@ -148,10 +168,6 @@ final class HostedDeltas {
         long bytesBefore = deltas.store().diskBytes();
         deltas.catchUp(Long.MAX_VALUE, dataset);
         grownBytes = deltas.isCloseBehind() ? 0 : deltas.store().diskBytes() - bytesBefore;
-        if (deltas.isCloseBehind()) {
-            writer.attach(deltas);
-            ready = with(ready, pushId, deltas.layers());
-        }
     }
 
     /** Deltas can be made again, so an old control state can't cost more than time here. */

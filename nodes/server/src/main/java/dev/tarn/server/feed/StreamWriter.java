@@ -41,6 +41,8 @@ final class StreamWriter {
     /** By about this much a put's or a delete's entry is larger than its record. */
     private static final int ENTRY_GROWTH_BYTES = 24;
 
+    private static final int STEPS_TO_ATTACH = 4;
+
     private final StreamStore store;
     private final Supplier<Dataset> dataset;
     private final int chunkBytes;
@@ -92,12 +94,16 @@ final class StreamWriter {
         return ids.memoryBytes();
     }
 
-    /** Keeps the deltas up to date from now on. They should have nearly caught up. */
-    synchronized void attach(DeltaStore derived) {
-        while (derived.catchUp(Long.MAX_VALUE, dataset.get())) {
-            // The rest arrived while they were catching up.
+    /** Keeps the deltas up to date from now on. False if they are further behind than the stream may wait for. */
+    synchronized boolean attach(DeltaStore derived) {
+        for (int step = 0; step < STEPS_TO_ATTACH; step++) {
+            derived.catchUp(Long.MAX_VALUE, dataset.get());
+            if (derived.isCloseBehind()) {
+                deltas.add(derived);
+                return true;
+            }
         }
-        deltas.add(derived);
+        return false;
     }
 
     synchronized void detach(DeltaStore derived) {

@@ -8,14 +8,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
-import dev.tarn.proto.BaseFeed;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.Manifest;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
-import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
@@ -265,22 +262,8 @@ class StreamModelTest {
     }
 
     private Base base(List<byte[][]> rows) {
-        Base base = Base.open(dir.resolve("base-" + bases.size()));
-        bases.add(base);
-        BlockBuilder block = new BlockBuilder(1);
-        rows.forEach(row -> block.add(row[0], row[1]));
-        BaseFeed.Builder feed = BaseFeed.newBuilder().setTo(1);
-        if (!rows.isEmpty()) {
-            feed.addBlocksBuilder().setBlock(ByteString.copyFrom(block.finish()));
-        }
-        base.append(0, feed.build());
-        base.seal(
-                Manifest.newBuilder()
-                        .addAttempts(1)
-                        .addPartitions(block.totals().toManifest(1))
-                        .build(),
-                0);
-        return base;
+        bases.add(BareReplica.sealedBase(dir.resolve("base-" + bases.size()), rows));
+        return bases.getLast();
     }
 
     private <T> T pick(List<T> choices) {
@@ -332,7 +315,7 @@ class StreamModelTest {
             versions.forEach(version -> deltas.computeIfAbsent(version, _ -> {
                 DeltaStore store =
                         DeltaStore.open(home.resolve("deltas-" + version.id()), stream, version.beneath(), SIZES);
-                writer.attach(store);
+                BareReplica.attach(writer, store);
                 return store;
             }));
         }
