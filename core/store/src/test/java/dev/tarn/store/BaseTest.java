@@ -96,8 +96,10 @@ class BaseTest {
     }
 
     @Test
-    void aSparesZerosAreNotTakenForBlocksThatStillWaitInMemory() {
-        try (Base base = Base.openOver(dir.resolve("base"), spare("retired", 400_000))) {
+    void aSparesZerosAreNotTakenForBlocksThatStillWaitInMemory() throws IOException {
+        Path wiped = Files.createDirectory(dir.resolve("retired"));
+        Files.write(wiped.resolve("blocks"), new byte[8 << 20]);
+        try (Base base = Base.openOver(dir.resolve("base"), new SpareBase(wiped))) {
             for (int first = 0; base.diskBytes() < 5 << 20; first += 100) {
                 append(base, block(ATTEMPT, first, first + 100));
             }
