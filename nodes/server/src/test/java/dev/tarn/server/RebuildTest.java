@@ -133,6 +133,24 @@ class RebuildTest {
         assertThat(b.text(2, PUSHED)).isEqualTo("night 2");
     }
 
+    /** At the budget's floor it would never gain on a stream of that rate. */
+    @Test
+    void aReplicaThatServesCatchesUpWhateverTheBudget() {
+        TestServer w = rig.server("w");
+        rig.replicas().forEach(server -> server.readP99Micros = 50_000);
+        w.setLogAway(true);
+        w.cutOff = true;
+        rig.loop.runFor(8_000);
+        KEYS.forEach(key -> rig.put(key, "x".repeat(1 << 20)));
+        long end = rig.logEnd();
+        rig.loop.runUntil(5_000, () -> rig.server("c").replica().getPosition() >= end);
+        long behind = w.replica().getPosition();
+        w.cutOff = false;
+        rig.loop.runUntil(10_000, () -> w.replica().getPosition() > behind);
+        rig.loop.runFor(500);
+        assertThat(w.replica().getPosition()).isGreaterThanOrEqualTo(end);
+    }
+
     /** At the budget's floor, the 50 MiB would take three seconds. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -64,19 +64,21 @@ final class PeerReader {
             return;
         }
         boolean bulk = !leader || (!replica.view().caughtUp() && replica.position() < latest.position());
-        CompletableFuture<Step> step = bulk
+        // One that answers reads must gain on its stream, which may run faster than the budget for copies.
+        boolean paced = bulk && (!replica.view().caughtUp() || host.embedded());
+        CompletableFuture<Step> step = paced
                 ? host.inbound()
                         .run(
                                 Budget.Use.REBUILD,
                                 replica.id().datasetId(),
                                 Timing.BULK_TIMEOUT_MS,
-                                () -> activity.start(() -> fetch(true)),
+                                () -> activity.start(() -> fetch(true, true)),
                                 done -> done.answer().feed().getChunk().size())
-                : fetch(false);
+                : fetch(bulk, false);
         activity.when(step, done -> stepped(done, bulk), this::failed);
     }
 
-    private CompletableFuture<Step> fetch(boolean bulk) {
+    private CompletableFuture<Step> fetch(boolean bulk, boolean paced) {
         Lane lane = bulk ? host.resources().bulk() : host.resources().live();
         Call call = Call.newBuilder()
                 .setFetchStream(FetchStream.newBuilder()
@@ -88,7 +90,7 @@ final class PeerReader {
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)
                         .setMaxBytes(bulk ? 0 : replica.owner().liveChunkBytes())
                         .setEmbedded(host.embedded())
-                        .setRebuild(bulk))
+                        .setRebuild(paced))
                 .build();
         long sentMs = host.nowMs();
         long pollTimeoutMs = host.embedded() ? Timing.EMBEDDED_POLL_TIMEOUT_MS : Timing.POLL_TIMEOUT_MS;
