@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.tarn.log.Log;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -13,7 +14,6 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import dev.tarn.records.StreamRecords;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,7 +38,12 @@ final class Handover {
 
     private static final class Round {
         final CompletableFuture<Void> done = new CompletableFuture<>();
+        final byte[] mark;
         long position;
+
+        Round(byte[] mark) {
+            this.mark = mark;
+        }
     }
 
     private final Loop loop;
@@ -60,7 +65,8 @@ final class Handover {
     synchronized CompletableFuture<Void> await(Dataset dataset, int partition, long position) {
         DatasetSpec spec = dataset.getSpec();
         Round round = gathering.computeIfAbsent(
-                new Place(spec.getName(), dataset.getId(), partition, KeyPlacement.of(spec)), this::open);
+                new Place(spec.getName(), dataset.getId(), partition, KeyPlacement.of(spec)),
+                place -> open(place, dataset));
         round.position = Math.max(round.position, position);
         return round.done.exceptionally(failure -> {
             throw new TarnException(
@@ -71,9 +77,9 @@ final class Handover {
         });
     }
 
-    private Round open(Place place) {
+    private Round open(Place place, Dataset dataset) {
         loop.schedule(GATHER_MS, () -> start(place));
-        Round round = new Round();
+        Round round = new Round(StreamMarks.heartbeat(dataset));
         var unused = lifetime.bound(round.done);
         return round;
     }
@@ -126,8 +132,7 @@ final class Handover {
     }
 
     private void askLog(Place place, Round round) {
-        var unused = log.append(
-                        Topic.stream(place.datasetId()), place.partition(), StreamRecords.HEARTBEAT.toByteArray())
+        var unused = log.append(Topic.stream(place.datasetId()), place.partition(), round.mark)
                 .handle((offset, failure) ->
                         failure == null ? round.done.complete(null) : round.done.completeExceptionally(failure));
     }

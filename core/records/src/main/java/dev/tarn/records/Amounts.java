@@ -1,15 +1,14 @@
 package dev.tarn.records;
 
-import com.google.common.math.LongMath;
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.tarn.proto.FieldTotal;
 import java.nio.ByteBuffer;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an {@code add} adds to a field: eight big-endian bytes, of a long for an int or long field, and of a double for
- * a float or double field. A sum past its type's range is the limit.
+ * a float or double field. {@link Totals} adds them up.
  */
 final class Amounts {
     private Amounts() {}
@@ -35,28 +34,9 @@ final class Amounts {
         }
     }
 
-    /** The field's new value, from its old one under the type that wrote it. Null counts as 0. */
-    static ByteBuffer addTo(Schema written, Cursor old, Schema.Field field, ByteBuffer amount) {
-        Schema.Type had = (written.isUnion() ? old.readChoice(written.getTypes()) : written).getType();
-        Schema type = Types.nonNull(field.schema());
-        Sink out = new Sink();
-        if (field.schema().isUnion()) {
-            out.writeLong(field.schema().getIndexNamed(type.getFullName()));
-        }
-        boolean present = had == type.getType();
-        if (isWhole(field)) {
-            long sum = LongMath.saturatedAdd(present ? old.readLong() : 0, toLong(amount));
-            out.writeLong(type.getType() == Schema.Type.INT ? Ints.saturatedCast(sum) : sum);
-        } else if (type.getType() == Schema.Type.FLOAT) {
-            out.writeFloat((float) add(present ? old.readFloat() : 0, toDouble(amount), Float.MAX_VALUE));
-        } else {
-            out.writeDouble(add(present ? old.readDouble() : 0, toDouble(amount), Double.MAX_VALUE));
-        }
-        return out.toBuffer();
-    }
-
-    private static double add(double value, double amount, double limit) {
-        return Double.isFinite(value) ? Math.max(-limit, Math.min(limit, value + amount)) : value;
+    static FieldTotal.Builder toTotal(Schema.Field field, ByteBuffer amount) {
+        FieldTotal.Builder total = FieldTotal.newBuilder();
+        return isWhole(field) ? total.setWhole(toLong(amount)) : total.setReal(toDouble(amount));
     }
 
     static boolean isWhole(Schema.Field field) {

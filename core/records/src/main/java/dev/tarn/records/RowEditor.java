@@ -1,5 +1,6 @@
 package dev.tarn.records;
 
+import dev.tarn.proto.FieldTotal;
 import dev.tarn.records.MixedRows.Cell;
 import dev.tarn.records.MixedRows.Part;
 import java.nio.ByteBuffer;
@@ -18,21 +19,29 @@ import org.jspecify.annotations.Nullable;
 public final class RowEditor {
     private final Schemas schemas;
     private final boolean hasBase;
+    private final List<Integer> schemaIds;
     private final List<Cell> cells = new ArrayList<>();
     /** Where each field's cell is, under its name and its aliases. */
     private final Map<String, Integer> places = new HashMap<>();
 
     private int highestId;
 
-    RowEditor(Schemas schemas, @Nullable ByteBuffer value) {
+    RowEditor(Schemas schemas, @Nullable ByteBuffer value, List<Integer> schemaIds) {
         this.schemas = schemas;
+        this.schemaIds = schemaIds;
         hasBase = value != null;
         if (value != null) {
             Cursor in = new Cursor(value);
             highestId = in.readSchemaId();
             MixedRows.read(schemas, highestId, schemas.value(highestId).getFields(), in)
                     .forEach(this::put);
+        } else if (outlivesItsStart()) {
+            int first = schemaIds.get(0);
+            schemas.value(first).getFields().stream()
+                    .filter(Types::isOptional)
+                    .forEach(field -> put(blank(first, field)));
         }
+        schemaIds.forEach(id -> highestId = Math.max(highestId, id));
     }
 
     /** Replaces a field by a value in Avro's binary encoding. */
@@ -40,31 +49,64 @@ public final class RowEditor {
         put(new Cell(new Part(schemaId, schemas.field(schemaId, name), value.slice())));
     }
 
-    /** Adds an amount from {@link UpdateCodec#amounts} to a field's value, or to its default. Null counts as 0. */
-    public void add(int schemaId, String name, ByteBuffer amount) {
-        Schema.Field field = schemas.field(schemaId, name);
+    /** Adds to a field's value, or to its default. Null counts as 0. */
+    public void add(FieldTotal total) {
+        int schemaId = total.getSchemaId();
+        Schema.Field field = schemas.field(schemaId, total.getName());
         Part old = valueOf(schemaId, field).last();
-        put(new Cell(new Part(schemaId, field, Amounts.addTo(old.field().schema(), old.open(), field, amount))));
+        put(new Cell(new Part(schemaId, field, Totals.addTo(old.field().schema(), old.open(), field, total))));
     }
 
-    /** Appends items from {@link UpdateCodec#items} to a field's value, or to its default, and keeps the last. */
-    public void append(int schemaId, String name, ByteBuffer items, int keepLast) {
-        Schema.Field field = schemas.field(schemaId, name);
-        List<Part> parts = new ArrayList<>(valueOf(schemaId, field).parts());
-        parts.add(new Part(schemaId, field, items.slice()));
+    /** Appends arrays from {@link UpdateCodec#items} to one field's value, or to its default, and keeps the last items. */
+    public void append(List<FieldPart> arrays, int keepLast) {
+        List<Part> parts = new ArrayList<>();
+        for (FieldPart items : arrays) {
+            Schema.Field field = schemas.field(items.schemaId(), items.name());
+            if (parts.isEmpty()) {
+                parts.addAll(valueOf(items.schemaId(), field).parts());
+            }
+            parts.add(new Part(items.schemaId(), field, items.bytes().slice()));
+        }
         put(new Cell(keepLast(schemas, parts, keepLast)));
     }
 
     /**
-     * The row as a value. Its bytes depend on the inputs alone, and not on which later schemas the caller knows. Fields
-     * that nothing gives take their defaults, or null.
+     * The row as a value. Its bytes depend on the inputs alone, and not on which later schemas the caller knows. A record
+     * that the changes start has the defaults of their first schema, as if that had put it.
      *
      * @return null, for an absent key, if there was no row and a required field is not set
      */
     public byte @Nullable [] build() {
-        return highestId == 0
-                ? null
-                : MixedRows.write(schemas, highestId, schemas.value(highestId).getFields(), cells, hasBase);
+        if (highestId == 0 || (outlivesItsStart() && !fillRequired())) {
+            return null;
+        }
+        return MixedRows.write(
+                schemas, highestId, schemas.value(highestId).getFields(), cells, hasBase || outlivesItsStart());
+    }
+
+    /** Whether the changes start a record, and then go on under a schema that may have other defaults. */
+    private boolean outlivesItsStart() {
+        return !hasBase && schemaIds.size() > 1;
+    }
+
+    /** A field that the first schema requires takes the first default that a later write has. False if one is left. */
+    private boolean fillRequired() {
+        int first = schemaIds.get(0);
+        Schema start = schemas.value(first);
+        for (Schema.Field field : start.getFields()) {
+            for (int i = 1; placeOf(Names.all(start, field)) == null; i++) {
+                if (i == schemaIds.size()) {
+                    return false;
+                }
+                RecordResolution.Link link =
+                        schemas.resolution(first, schemaIds.get(i)).from(field);
+                if (link != null && Types.isOptional(link.to())) {
+                    put(blank(schemaIds.get(i), link.to()));
+                    break;
+                }
+            }
+        }
+        return true;
     }
 
     /** The last items of some arrays, in one part for each run of them that has one type. The last part stays. */
@@ -110,9 +152,10 @@ public final class RowEditor {
 
     private Cell valueOf(int schemaId, Schema.Field field) {
         Integer place = placeOf(Names.all(schemas.value(schemaId), field));
-        if (place != null) {
-            return cells.get(place);
-        }
+        return place == null ? blank(schemaId, field) : cells.get(place);
+    }
+
+    private static Cell blank(int schemaId, Schema.Field field) {
         Sink fallback = new Sink();
         if (Types.isOptional(field)) {
             Defaults.write(field, fallback);
@@ -125,7 +168,7 @@ public final class RowEditor {
 
     private void put(Cell cell) {
         Part part = cell.last();
-        highestId = Math.max(highestId, part.schemaId());
+        cell.parts().forEach(each -> highestId = Math.max(highestId, each.schemaId()));
         List<String> names = Names.all(schemas.value(part.schemaId()), part.field());
         Integer place = placeOf(names);
         if (place == null) {

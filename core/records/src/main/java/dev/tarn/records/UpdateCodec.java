@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.Limits;
 import dev.tarn.records.MixedRows.Part;
@@ -129,9 +130,12 @@ public final class UpdateCodec {
         return schemas.firstName(schemaId, name);
     }
 
-    /** Whether the field's amounts are big-endian longs, rather than doubles. */
-    public boolean isWholeNumber(int schemaId, String name) {
-        return Amounts.isWhole(schemas.field(schemaId, name));
+    /** The total of one amount from {@link #amounts}. */
+    public FieldTotal total(FieldPart amount) {
+        return Amounts.toTotal(field(amount), amount.bytes())
+                .setSchemaId(amount.schemaId())
+                .setName(amount.name())
+                .build();
     }
 
     /** The inverse of {@link #fromJson}, {@link #items} or {@link #amounts}. */
@@ -152,9 +156,13 @@ public final class UpdateCodec {
         json.writeEndObject();
     }
 
-    /** Starts to change a value, or with null an absent key. */
-    public RowEditor edit(@Nullable ByteBuffer value) {
-        return new RowEditor(schemas, value);
+    /**
+     * Starts to change a value, or with null an absent key.
+     *
+     * @param schemaIds of the writes that make the changes, each once, by first use
+     */
+    public RowEditor edit(@Nullable ByteBuffer value, List<Integer> schemaIds) {
+        return new RowEditor(schemas, value, schemaIds);
     }
 
     /** Applies sets, oldest first, to a value or to nothing. See {@link RowEditor#build}. */
@@ -162,7 +170,9 @@ public final class UpdateCodec {
         if (updates.isEmpty()) {
             return value;
         }
-        RowEditor row = edit(value == null ? null : ByteBuffer.wrap(value));
+        RowEditor row = edit(
+                value == null ? null : ByteBuffer.wrap(value),
+                updates.stream().map(FieldUpdates::getSchemaId).distinct().toList());
         for (FieldUpdates update : updates) {
             update.getFieldsMap()
                     .forEach((name, bytes) -> row.set(update.getSchemaId(), name, bytes.asReadOnlyByteBuffer()));

@@ -59,12 +59,13 @@ class RowEditorTest {
     void sumsStartFromTheDefaultAndStopAtTheLimit() {
         DatasetCodec codec =
                 codec(row("i 'int'", "n ['null','long']", "f 'float','default':1.5", "s ['null','string']"));
-        RowEditor row = codec.updates().edit(null);
+        RowEditor row = codec.updates().edit(null, List.of(1));
         for (int i = 0; i < 2; i++) {
             codec.updates()
                     .amounts(json("{'i':2000000000,'n':-9000000000000000000,'f':0.25}"))
                     .getFieldsMap()
-                    .forEach((name, amount) -> row.add(1, name, amount.asReadOnlyByteBuffer()));
+                    .forEach((name, amount) ->
+                            row.add(codec.updates().total(new FieldPart(1, name, amount.asReadOnlyByteBuffer()))));
         }
         assertThat(text(codec, row.build())).isEqualTo("{'i':2147483647,'n':-9223372036854775808,'f':2.0,'s':null}");
         assertRefused(() -> codec.updates().amounts(json("{'s':1}")), "'s'", "added to");
@@ -87,8 +88,8 @@ class RowEditorTest {
         assertThat(joined).hasSize(1);
         assertThat(codec.updates().count(joined.get(0))).isEqualTo(2);
 
-        RowEditor row = codec.updates().edit(ByteBuffer.wrap(base));
-        row.append(2, "l", joined.get(0).bytes(), 3);
+        RowEditor row = codec.updates().edit(ByteBuffer.wrap(base), List.of(2));
+        row.append(joined, 3);
 
         codec.values().validate(ByteBuffer.wrap(row.build()));
         assertThat(text(codec, row.build()))

@@ -175,7 +175,7 @@ final class Format1Upgrade {
                 StoredWrite write = StoredWrite.newBuilder()
                         .setDelta(delta.setOffset(offset))
                         .build();
-                StoredWrites.add(chunk, key, write, false);
+                StoredWrites.add(chunk, key, write, false, 0);
                 return;
             }
         }

@@ -13,18 +13,30 @@ import org.jspecify.annotations.Nullable;
  * @param latestMs the last record's append time
  * @param peaks where the brokers' time stepped back and has yet to catch up, by rising offset and so by falling time
  * @param held the clock by which values expire, while records' limits keep it behind this one
+ * @param unlimited what a record without an {@link ExpiryLimit} does here
  */
 public record LogClock(
-        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held) {
+        long latestMs, ImmutableList<Peak> peaks, @Nullable LogClock held, Unlimited unlimited) {
     static final int TIME_BITS = 48;
     static final long MAX_MS = (1L << TIME_BITS) - 1;
     private static final long HELD = -1;
+    private static final long UNKNOWN = -2;
+    private static final long REQUIRED = -3;
+
+    public enum Unlimited {
+        /** It expires values up to its append time, as in the logs of earlier releases. */
+        EXPIRES,
+        /** It expires nothing until the next leader's heartbeat tells. */
+        UNKNOWN,
+        /** It expires nothing, for good. */
+        HOLDS
+    }
 
     /** The record before offset {@code end} has the time {@code ms}, and no later one reaches that. */
     public record Peak(long end, long ms) {}
 
     public LogClock(long latestMs, ImmutableList<Peak> peaks) {
-        this(latestMs, peaks, null);
+        this(latestMs, peaks, null, Unlimited.EXPIRES);
     }
 
     public static LogClock at(long latestMs) {
@@ -33,24 +45,38 @@ public record LogClock(
 
     /** Reads what {@link #storedPeaks} gave. */
     static LogClock stored(long latestMs, ImmutableList<Peak> stored) {
-        int split = Iterables.indexOf(stored, peak -> peak.end() == HELD);
+        if (stored.isEmpty()) {
+            return at(latestMs);
+        }
+        Unlimited unlimited = stored.contains(new Peak(REQUIRED, 0))
+                ? Unlimited.HOLDS
+                : stored.contains(new Peak(UNKNOWN, 0)) ? Unlimited.UNKNOWN : Unlimited.EXPIRES;
+        ImmutableList<Peak> times = ImmutableList.copyOf(Iterables.filter(stored, peak -> peak.end() >= HELD));
+        int split = Iterables.indexOf(times, peak -> peak.end() == HELD);
         return split < 0
-                ? new LogClock(latestMs, stored)
+                ? new LogClock(latestMs, times, null, unlimited)
                 : new LogClock(
                         latestMs,
-                        stored.subList(0, split),
-                        new LogClock(stored.get(split).ms(), stored.subList(split + 1, stored.size())));
+                        times.subList(0, split),
+                        new LogClock(times.get(split).ms(), times.subList(split + 1, times.size())),
+                        unlimited);
     }
 
-    /** The peaks, and then the held clock's time and peaks. */
+    /** The peaks, then the held clock's time and peaks, and then a mark that release 0.2.0 passes over as a peak. */
     ImmutableList<Peak> storedPeaks() {
-        return held == null
-                ? peaks
-                : ImmutableList.<Peak>builder()
-                        .addAll(peaks)
-                        .add(new Peak(HELD, held.latestMs))
-                        .addAll(held.peaks)
-                        .build();
+        ImmutableList.Builder<Peak> stored = ImmutableList.<Peak>builder().addAll(peaks);
+        if (held != null) {
+            stored.add(new Peak(HELD, held.latestMs)).addAll(held.peaks);
+        }
+        if (unlimited != Unlimited.EXPIRES) {
+            stored.add(new Peak(unlimited == Unlimited.HOLDS ? REQUIRED : UNKNOWN, 0));
+        }
+        return stored.build();
+    }
+
+    /** For reading on from an offset whose last records this clock has not seen. */
+    public LogClock afterGap() {
+        return unlimited == Unlimited.EXPIRES ? new LogClock(latestMs, peaks, held, Unlimited.UNKNOWN) : this;
     }
 
     /** The clock by which values expire. */
@@ -60,32 +86,34 @@ public record LogClock(
 
     /** This clock, followed by one more record, which was saved in that epoch. */
     public LogClock then(long offset, long appendTimeMs, StreamRecord record, int epoch) {
-        if (!record.hasExpiry()) {
-            return then(offset, appendTimeMs);
-        }
         ExpiryLimit limit = record.getExpiry();
+        Unlimited next = limit.getRequired() ? Unlimited.HOLDS : unlimited;
+        if (next == Unlimited.UNKNOWN && record.hasHeartbeat() && (!record.hasExpiry() || limit.getUntilMs() > 0)) {
+            next = Unlimited.EXPIRES;
+        }
+        if (!record.hasExpiry() && next == Unlimited.EXPIRES) {
+            return then(offset, appendTimeMs, appendTimeMs, next);
+        }
         boolean counts = limit.getUntilMs() > 0 && (!limit.hasEpoch() || limit.getEpoch() == epoch);
         // Even a record that expires nothing takes the clock down to its own time, or it could be born expired.
-        long expiryMs = Math.min(appendTimeMs, counts ? limit.getUntilMs() : expiry().latestMs);
-        return step(offset, appendTimeMs).holding(expiry().step(offset, expiryMs));
+        return then(
+                offset, appendTimeMs, Math.min(appendTimeMs, counts ? limit.getUntilMs() : expiry().latestMs), next);
     }
 
-    /** This clock, followed by a record without a limit. */
+    /** This clock, followed by a record that expires values up to its own time. */
     public LogClock then(long offset, long appendTimeMs) {
-        LogClock next = step(offset, appendTimeMs);
-        return held == null ? next : next.holding(held.step(offset, appendTimeMs));
+        return then(offset, appendTimeMs, appendTimeMs, unlimited);
     }
 
-    private LogClock holding(LogClock expiry) {
-        boolean level = expiry.latestMs == latestMs && expiry.peaks.equals(peaks);
-        return new LogClock(latestMs, peaks, level ? null : expiry);
+    private LogClock then(long offset, long appendTimeMs, long expiryMs, Unlimited next) {
+        LogClock log = step(offset, appendTimeMs);
+        LogClock expiry = expiry().step(offset, expiryMs);
+        return new LogClock(log.latestMs, log.peaks, expiry.equals(log) ? null : expiry, next);
     }
 
+    /** Of the time and the peaks alone. */
     private LogClock step(long offset, long appendTimeMs) {
         long ms = Math.clamp(appendTimeMs, 0, MAX_MS);
-        if (ms == latestMs) {
-            return this;
-        }
         if (ms < latestMs) {
             return new LogClock(
                     ms,

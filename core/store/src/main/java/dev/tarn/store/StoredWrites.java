@@ -65,18 +65,21 @@ public final class StoredWrites {
     /**
      * Adds a write that has to be folded. A later set of the same fields may take a set's place, unless this one renews
      * the key or might outrank that one.
+     *
+     * @param run an offset since which all updates have named this one's schema. Only a set of the same run takes its
+     *     place, since the schema of a key's first update after any cut gives the defaults of the record that it starts
      */
-    public static void add(FeedChunkBuilder chunk, ByteString key, StoredWrite write, boolean ordered) {
+    public static void add(FeedChunkBuilder chunk, ByteString key, StoredWrite write, boolean ordered, long run) {
         Delta delta = write.getDelta();
         if (ordered || write.getMerges() || delta.hasExpiresAtMs()) {
             chunk.add(key, delta.getOffset(), Kind.UPDATE, write.toByteString());
         } else {
-            chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(delta), write.toByteString()));
+            chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(delta, run), write.toByteString()));
         }
     }
 
-    private static long shape(Delta set) {
-        StringBuilder shape = new StringBuilder();
+    private static long shape(Delta set, long run) {
+        StringBuilder shape = new StringBuilder().append(run).append(':');
         for (FieldChange change : set.getChangesList()) {
             FieldValue field = change.getSet();
             shape.append(field.getSchemaId()).append(' ').append(field.getName().length());

@@ -12,8 +12,10 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.FieldPart;
 import dev.tarn.records.RowEditor;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.records.UpdateCodec;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -104,14 +106,15 @@ final class LargeRows {
         if (write.hasPut() || write.hasDelete()) {
             return write.hasPut() ? PackedValues.unpack(write.getPut().toByteArray()) : null;
         }
-        RowEditor editor = DatasetCodec.of(dataset()).updates().edit(row == null ? null : ByteBuffer.wrap(row));
+        UpdateCodec updates = DatasetCodec.of(dataset()).updates();
         FieldUpdates fields = StreamRecords.fields(write);
+        RowEditor editor = updates.edit(row == null ? null : ByteBuffer.wrap(row), List.of(fields.getSchemaId()));
         fields.getFieldsMap().forEach((name, given) -> {
-            ByteBuffer bytes = given.asReadOnlyByteBuffer();
+            FieldPart part = new FieldPart(fields.getSchemaId(), name, given.asReadOnlyByteBuffer());
             switch (write.getChangeCase()) {
-                case ADD -> editor.add(fields.getSchemaId(), name, bytes);
-                case APPEND -> editor.append(fields.getSchemaId(), name, bytes, write.getKeepLast());
-                default -> editor.set(fields.getSchemaId(), name, bytes);
+                case ADD -> editor.add(updates.total(part));
+                case APPEND -> editor.append(List.of(part), write.getKeepLast());
+                default -> editor.set(part.schemaId(), name, part.bytes());
             }
         });
         return editor.build();

@@ -78,7 +78,7 @@ final class LogCluster {
     }
 
     private void saved(Topic topic, int partition, byte[] value) {
-        streams.saved(topic, partition, value);
+        streams.saved(topic, partition, value, wallClockMs());
         if (topic.kind() != Topic.Kind.STREAM
                 || topic.datasetId() == truth.dataset().getId()) {
             truth.saved(topic, partition, value, wallClockMs());

@@ -1,5 +1,7 @@
 package dev.tarn.simulation;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.FetchStream;
@@ -18,6 +20,7 @@ final class StreamAudit {
     private final Scheduler scheduler;
     private final Sizes sizes;
     private final Map<Stream, List<byte[]>> streams = new HashMap<>();
+    private final ListMultimap<Stream, Long> appendTimesMs = ArrayListMultimap.create();
     private int largestRecordBytes;
 
     private record Stream(long datasetId, int partition) {}
@@ -27,15 +30,20 @@ final class StreamAudit {
         this.sizes = sizes;
     }
 
-    void saved(Topic topic, int partition, byte[] record) {
+    void saved(Topic topic, int partition, byte[] record, long appendTimeMs) {
         if (topic.kind() == Topic.Kind.STREAM) {
             records(topic.datasetId(), partition).add(record);
+            appendTimesMs.put(new Stream(topic.datasetId(), partition), appendTimeMs);
             largestRecordBytes = Math.max(largestRecordBytes, record.length);
         }
     }
 
     List<byte[]> records(long datasetId, int partition) {
         return streams.computeIfAbsent(new Stream(datasetId, partition), _ -> new ArrayList<>());
+    }
+
+    long appendTimeMs(long datasetId, int partition, int offset) {
+        return appendTimesMs.get(new Stream(datasetId, partition)).get(offset);
     }
 
     /** A reply may hold what was asked for and one more stored chunk, which is as large and one more write. */

@@ -40,11 +40,9 @@ final class Truth {
     private long lastServed = -1;
 
     private record Saved(long atMs, long appendTimeMs, long key, StreamRecord record) {
-        /** The simulated log has one epoch. */
+        /** The simulated log has one epoch, and its leaders require limits. */
         long expiresUntilMs() {
-            return record.hasExpiry()
-                    ? Math.min(appendTimeMs, record.getExpiry().getUntilMs())
-                    : appendTimeMs;
+            return Math.min(appendTimeMs, record.getExpiry().getUntilMs());
         }
     }
 

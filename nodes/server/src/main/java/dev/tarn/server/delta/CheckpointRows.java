@@ -2,6 +2,8 @@ package dev.tarn.server.delta;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -15,6 +17,7 @@ import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 
@@ -35,6 +38,7 @@ public final class CheckpointRows implements AutoCloseable {
     private final DeltaStore scratch;
     private final RowReader reader;
     private final StreamedKeys keys;
+    private final ClockAtCut clockAtCut;
     private final Queue<StreamEntry> entries = new ArrayDeque<>();
     private final Queue<PendingPart> parts = new ArrayDeque<>();
     private boolean folded;
@@ -49,6 +53,7 @@ public final class CheckpointRows implements AutoCloseable {
         this.cut = cut;
         mark = pushId;
         inlineBytes = DeltaStore.inlineBytes(sizes);
+        clockAtCut = new ClockAtCut(live.stream(), cut);
         scratch = DeltaStore.open(directory, live.stream(), live.beneath(), sizes);
         reader = new RowReader(scratch.layers(), DatasetCodec.of(dataset), ColdPagePolicy.MAP);
         keys = new StreamedKeys(scratch.layers(), cut, sizes.bulkChunk());
@@ -95,7 +100,7 @@ public final class CheckpointRows implements AutoCloseable {
                     entry.offset() < 0 ? entry.value() : live.beneath().coding().encodeStreamed(entry.value()));
             return;
         }
-        Delta delta = withoutExpired(key, StoredWrites.delta(entry));
+        Delta delta = withoutExpired(key, reader.delta(entry));
         if (delta.getRow().hasPut()) {
             try {
                 delta = delta.toBuilder()
@@ -112,19 +117,38 @@ public final class CheckpointRows implements AutoCloseable {
         boolean hidesRow = pushed && delta.getHidesBase();
         addedKeys += holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
         if (holdsData || hidesRow || delta.hasOrder()) {
-            output.accept(key, Checkpoint.deltaValue(mark, renumber(key, delta).toByteString()));
+            output.accept(
+                    key,
+                    Checkpoint.deltaValue(
+                            mark, renumber(key, withPlainRuns(key, delta)).toByteString()));
         }
     }
 
-    /** A delta that has expired by now, with no update since the cut, had expired for every write that follows it. */
+    /**
+     * What had expired at the cut must go, since a replica that starts there never sees the record that expired it. So
+     * may what has expired by now with no update since the cut, unless its order may have kept one out.
+     */
     private Delta withoutExpired(byte[] key, Delta delta) {
-        StreamState state = live.stream().state();
-        return Deltas.hasExpired(delta, state.clock()) && live.deltaOffset(key) < cut ? Deltas.expired(delta) : delta;
+        StreamState now = live.stream().state();
+        boolean expired = Deltas.hasExpired(delta, clockAtCut.of(key))
+                || (!delta.hasOrder() && Deltas.hasExpired(delta, now.clock()) && live.deltaOffset(key) < cut);
+        return expired ? Deltas.expired(delta) : delta;
+    }
+
+    /** Readers of release 0.2.0 know no part of several runs. */
+    private Delta withPlainRuns(byte[] key, Delta delta) {
+        Delta.Builder plain = delta.toBuilder();
+        for (FieldChange.Builder change : plain.getChangesBuilderList()) {
+            List<FieldValue> runs = ItemRuns.expand(change.getItemsList(), part -> reader.load(key, part));
+            change.clearItems().addAllItems(runs);
+        }
+        return plain.build();
     }
 
     private Delta renumber(byte[] key, Delta delta) {
+        InlineRoom room = new InlineRoom(inlineBytes);
         return Deltas.mapParts(delta, part -> {
-            if (part.hasInline() && part.getSize() <= inlineBytes) {
+            if (part.hasInline() && room.take(part)) {
                 return part;
             }
             int number = parts.size();

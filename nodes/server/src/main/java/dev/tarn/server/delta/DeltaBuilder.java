@@ -1,13 +1,15 @@
 package dev.tarn.server.delta;
 
-import com.google.common.math.LongMath;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.StoredWrite;
+import dev.tarn.records.Totals;
 import dev.tarn.store.StoredWrites;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** Applies one key's writes to its delta, in the log's order. This is what a write means; it needs no schema. */
 final class DeltaBuilder {
@@ -17,8 +19,11 @@ final class DeltaBuilder {
     private final Map<String, FieldChange.Builder> changes = new LinkedHashMap<>();
 
     private final Delta start;
+    private final Supplier<OptionalLong> pushedOrder;
 
-    DeltaBuilder(Delta start) {
+    /** @param pushedOrder of the key's pushed row, if the dataset has an order column */
+    DeltaBuilder(Delta start, Supplier<OptionalLong> pushedOrder) {
+        this.pushedOrder = pushedOrder;
         this.start = start;
         head = start.toBuilder().clearChanges().build();
         start.getChangesList().forEach(change -> changes.put(change.getColumn(), change.toBuilder()));
@@ -35,20 +40,30 @@ final class DeltaBuilder {
     /** False, with nothing changed, if the write is older than the row. */
     boolean apply(StoredWrite stored) {
         Delta write = stored.getDelta();
-        if (write.hasOrder() && head.hasOrder() && write.getOrder() < head.getOrder()) {
+        boolean expired = head.hasExpiresAtMs() && Deltas.hasExpired(head, StoredWrites.clock(stored));
+        Delta row = expired ? Deltas.expired(head) : head;
+        OptionalLong order = row.hasOrder()
+                ? OptionalLong.of(row.getOrder())
+                : row.getHidesBase() ? OptionalLong.empty() : pushedOrder.get();
+        if (write.hasOrder() && write.getOrder() < order.orElse(Long.MIN_VALUE)) {
             return false;
         }
-        if (write.getHidesBase() || (head.hasExpiresAtMs() && Deltas.hasExpired(head, StoredWrites.clock(stored)))) {
-            head = Deltas.expired(head);
+        if (expired || write.getHidesBase()) {
             changes.clear();
         }
-        Delta.Builder next = head.toBuilder().setOffset(write.getOffset());
-        next.setHidesBase(head.getHidesBase() || write.getHidesBase());
+        Delta.Builder next = write.getHidesBase() ? Deltas.emptied(row).setHidesBase(true) : row.toBuilder();
+        next.setOffset(write.getOffset());
         if (write.hasRow()) {
             next.setRow(write.getRow());
         }
-        if (write.hasOrder()) {
-            next.setOrder(write.getOrder());
+        (write.hasOrder() ? OptionalLong.of(write.getOrder()) : order).ifPresent(next::setOrder);
+        if (write.hasExpiresAtMs() && Deltas.isOrderedDelete(write)) {
+            next.setDeletedOrder(write.getOrder());
+        }
+        for (int schemaId : Deltas.schemaIds(write.getChangesList())) {
+            if (!next.getSchemaIdsList().contains(schemaId)) {
+                next.addSchemaIds(schemaId);
+            }
         }
         if (write.hasExpiresAtMs()) {
             next.setExpiresAtMs(write.getExpiresAtMs());
@@ -69,7 +84,10 @@ final class DeltaBuilder {
         if (change == null || write.hasSet()) {
             change = write.toBuilder();
         } else if (write.getTotalsCount() > 0) {
-            add(change, write.getTotals(0));
+            FieldTotal total = change.getTotalsCount() == 0
+                    ? write.getTotals(0)
+                    : Totals.plus(change.getTotals(0), write.getTotals(0));
+            change.clearTotals().addTotals(total);
         } else {
             // Items that an earlier, shorter list dropped don't come back.
             long held = change.getItemsCount() == 0 ? Integer.MAX_VALUE : change.getKeep();
@@ -77,24 +95,5 @@ final class DeltaBuilder {
             change.addItems(write.getItems(0));
         }
         changes.put(write.getColumn(), change);
-    }
-
-    private static void add(FieldChange.Builder change, FieldTotal amount) {
-        for (int i = 0; i < change.getTotalsCount(); i++) {
-            FieldTotal total = change.getTotals(i);
-            if (total.getSchemaId() == amount.getSchemaId()) {
-                change.setTotals(
-                        i,
-                        total.hasWhole()
-                                ? total.toBuilder().setWhole(LongMath.saturatedAdd(total.getWhole(), amount.getWhole()))
-                                : total.toBuilder().setReal(finite(total.getReal() + amount.getReal())));
-                return;
-            }
-        }
-        change.addTotals(amount);
-    }
-
-    private static double finite(double sum) {
-        return Math.clamp(sum, -Double.MAX_VALUE, Double.MAX_VALUE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tarn.server.delta;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
@@ -9,7 +10,6 @@ import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
-import dev.tarn.records.FieldPart;
 import dev.tarn.records.OrderColumn;
 import dev.tarn.records.ValueCodec;
 import dev.tarn.store.FeedChunkBuilder;
@@ -57,6 +57,10 @@ final class DeltaDraft {
         return changed.isEmpty();
     }
 
+    boolean holds(byte[] key) {
+        return changed.containsKey(ByteString.copyFrom(key));
+    }
+
     /** About what it holds in memory. */
     long bytes() {
         return bytes;
@@ -76,7 +80,7 @@ final class DeltaDraft {
         long lastPut = layers.stream().offsetOf(entry.key());
         DeltaBuilder delta = changed.get(key);
         if (lastPut < entry.offset() && (delta == null || delta.offset() < lastPut)) {
-            delta = new DeltaBuilder(before(entry.key()));
+            delta = new DeltaBuilder(before(entry.key()), Suppliers.memoize(() -> pushedOrder(key.toByteArray())));
         }
         // The stream store may be ahead of this write.
         long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());
@@ -92,12 +96,7 @@ final class DeltaDraft {
     private Delta before(byte[] key) {
         StreamEntry entry = reader.find(key);
         if (entry == null) {
-            Delta.Builder none = Delta.newBuilder().setOffset(-1);
-            byte[] pushed = rules.order() == null ? null : reader.pushedRow(key);
-            if (pushed != null) {
-                orderOf(ByteBuffer.wrap(pushed)).ifPresent(none::setOrder);
-            }
-            return none.build();
+            return Delta.newBuilder().setOffset(-1).build();
         }
         Delta.Builder delta = reader.delta(entry).toBuilder();
         if (entry.kind() != Kind.DELTA && delta.hasRow()) {
@@ -119,6 +118,11 @@ final class DeltaDraft {
                         .filter(size -> size < JOINED_BYTES)
                         .sum();
         return before;
+    }
+
+    private OptionalLong pushedOrder(byte[] key) {
+        byte[] pushed = rules.order() == null ? null : reader.pushedRow(key);
+        return pushed == null ? OptionalLong.empty() : orderOf(ByteBuffer.wrap(pushed));
     }
 
     private OptionalLong orderOf(ByteBuffer row) {
@@ -168,8 +172,9 @@ final class DeltaDraft {
     private Delta setApart(ByteString key, Delta delta, Delta before, FeedChunkBuilder chunk) {
         BitSet used = new BitSet();
         Deltas.parts(before).stream().filter(Part::hasNumber).forEach(part -> used.set(part.getNumber()));
+        InlineRoom room = new InlineRoom(rules.inlineBytes());
         return Deltas.mapParts(delta, part -> {
-            if (!part.hasInline() || part.getSize() <= rules.inlineBytes()) {
+            if (!part.hasInline() || room.take(part)) {
                 return part;
             }
             int number = used.nextClearBit(0);
@@ -194,7 +199,12 @@ final class DeltaDraft {
         for (FieldValue next : all.subList(first, all.size())) {
             FieldValue last = next;
             while (!joined.isEmpty() && shouldJoin(joined.getLast(), last)) {
-                last = join(key, joined.removeLast(), last, change.getKeep());
+                last = ItemRuns.join(
+                        joined.removeLast(),
+                        last,
+                        change.getKeep(),
+                        part -> reader.load(key.toByteArray(), part),
+                        rules.codec());
             }
             joined.add(last);
         }
@@ -204,24 +214,6 @@ final class DeltaDraft {
     private boolean shouldJoin(FieldValue earlier, FieldValue later) {
         int size = earlier.getValue().getSize() + later.getValue().getSize();
         boolean alike = earlier.getValue().getSize() <= 2 * later.getValue().getSize() && size <= JOINED_BYTES;
-        return (size <= rules.inlineBytes() || alike)
-                && earlier.getSchemaId() == later.getSchemaId()
-                && isKnown(later.getSchemaId());
-    }
-
-    private FieldValue join(ByteString key, FieldValue earlier, FieldValue later, int keep) {
-        FieldPart both = rules.codec()
-                .updates()
-                .concat(List.of(load(key, earlier), load(key, later)), keep)
-                .getFirst();
-        return later.toBuilder()
-                .setValue(StoredWrites.inline(ByteString.copyFrom(both.bytes())))
-                .setCount(Math.min(keep, earlier.getCount() + later.getCount()))
-                .build();
-    }
-
-    private FieldPart load(ByteString key, FieldValue items) {
-        ByteString array = reader.load(key.toByteArray(), items.getValue());
-        return new FieldPart(items.getSchemaId(), items.getName(), array.asReadOnlyByteBuffer());
+        return size <= rules.inlineBytes() || alike;
     }
 }

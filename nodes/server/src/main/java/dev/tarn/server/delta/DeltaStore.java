@@ -83,12 +83,13 @@ public final class DeltaStore implements AutoCloseable {
         DeltaDraft draft = null;
         for (StreamEntry entry : chunk.entries(StoredWrites.FOLDED)) {
             if (kept && entry.offset() >= position && entry.offset() < end) {
-                draft = draft == null ? new DeltaDraft(layers, rules(dataset)) : draft;
-                draft.add(entry);
-                if (draft.bytes() >= sizes.liveChunk()) {
-                    write(draft, entry.offset() + 1);
+                // A large delta is not written anew for each of its writes.
+                if (draft != null && draft.bytes() >= sizes.liveChunk() && !draft.holds(entry.key())) {
+                    write(draft, entry.offset());
                     draft = null;
                 }
+                draft = draft == null ? new DeltaDraft(layers, rules(dataset)) : draft;
+                draft.add(entry);
             }
         }
         if (draft != null) {

@@ -2,11 +2,15 @@ package dev.tarn.server.delta;
 
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
+import dev.tarn.records.Totals;
 import dev.tarn.store.LogClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Questions about a {@link Delta}, and changes that no write makes. */
@@ -18,9 +22,54 @@ final class Deltas {
         return delta.hasExpiresAtMs() && clock.expiry().highestMsSince(delta.getOffset()) >= delta.getExpiresAtMs();
     }
 
-    /** What was streamed goes. A put or a delete still hides the pushed row, and the order is remembered. */
+    /** What was streamed goes, with its order. A put or a delete still hides the pushed row, and a delete's order stays. */
     static Delta expired(Delta delta) {
-        return delta.toBuilder().clearExpiresAtMs().clearRow().clearChanges().build();
+        Delta.Builder rest = emptied(delta).clearOrder();
+        return (delta.hasDeletedOrder() ? rest.setOrder(delta.getDeletedOrder()) : rest).build();
+    }
+
+    /** Without its data. */
+    static Delta.Builder emptied(Delta delta) {
+        return delta.toBuilder().clearExpiresAtMs().clearRow().clearChanges().clearSchemaIds();
+    }
+
+    static boolean isOrderedDelete(Delta delta) {
+        return delta.hasOrder() && delta.getHidesBase() && !delta.hasRow() && delta.getChangesCount() == 0;
+    }
+
+    /** With what a checkpoint of release 0.2.0 doesn't say, as far as that can be told. */
+    static Delta completed(Delta delta) {
+        if (delta.hasExpiresAtMs() && isOrderedDelete(delta)) {
+            return delta.toBuilder().setDeletedOrder(delta.getOrder()).build();
+        }
+        if ((delta.getSchemaIdsCount() > 0 || delta.getChangesCount() == 0)
+                && delta.getChangesList().stream().allMatch(change -> change.getTotalsCount() <= 1)) {
+            return delta;
+        }
+        Delta.Builder whole = delta.toBuilder();
+        if (delta.getSchemaIdsCount() == 0) {
+            whole.addAllSchemaIds(schemaIds(delta.getChangesList()));
+        }
+        for (FieldChange.Builder change : whole.getChangesBuilderList()) {
+            if (change.getTotalsCount() > 1) {
+                FieldTotal total = Totals.merged(change.getTotalsList());
+                change.clearTotals().addTotals(total);
+            }
+        }
+        return whole.build();
+    }
+
+    /** Lowest first. */
+    static SortedSet<Integer> schemaIds(List<FieldChange> changes) {
+        SortedSet<Integer> ids = new TreeSet<>();
+        for (FieldChange change : changes) {
+            if (change.hasSet()) {
+                ids.add(change.getSet().getSchemaId());
+            }
+            change.getTotalsList().forEach(total -> ids.add(total.getSchemaId()));
+            change.getItemsList().forEach(items -> ids.add(items.getSchemaId()));
+        }
+        return ids;
     }
 
     static List<Part> parts(Delta delta) {

@@ -20,6 +20,7 @@ import dev.tarn.store.StoredWrites;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -38,9 +39,10 @@ final class FieldChanges {
 
     /** Null for a key that is absent, as it is while it lacks a required field. */
     static byte @Nullable [] apply(
-            byte @Nullable [] row, List<FieldChange> changes, Function<Part, ByteString> load, DatasetCodec codec) {
+            byte @Nullable [] row, Delta delta, Function<Part, ByteString> load, DatasetCodec codec) {
+        List<FieldChange> changes = delta.getChangesList();
         if (row != null && codec.updates().isUnfinished(row, 0, row.length)) {
-            return changes.isEmpty() ? null : apply(null, afterUnfinished(row, changes), load, codec);
+            return changes.isEmpty() ? null : apply(null, afterUnfinished(row, delta), load, codec);
         }
         if (changes.isEmpty()) {
             return row;
@@ -48,18 +50,22 @@ final class FieldChanges {
         if (row != null) {
             known(ValueCodec.schemaId(ByteBuffer.wrap(row)), codec);
         }
-        RowEditor editor = codec.updates().edit(row == null ? null : ByteBuffer.wrap(row));
+        delta.getSchemaIdsList().forEach(id -> known(id, codec));
+        RowEditor editor = codec.updates().edit(row == null ? null : ByteBuffer.wrap(row), delta.getSchemaIdsList());
         for (FieldChange change : changes) {
             if (change.hasSet()) {
                 FieldValue set = change.getSet();
                 editor.set(known(set.getSchemaId(), codec), set.getName(), buffer(set, load));
             }
             for (FieldTotal total : change.getTotalsList()) {
-                editor.add(known(total.getSchemaId(), codec), total.getName(), WriteEncoder.amount(total));
+                known(total.getSchemaId(), codec);
+                editor.add(total);
             }
-            for (FieldValue items : change.getItemsList()) {
+            if (change.getItemsCount() > 0) {
+                List<FieldValue> runs = ItemRuns.expand(change.getItemsList(), load);
+                runs.forEach(run -> known(run.getSchemaId(), codec));
                 editor.append(
-                        known(items.getSchemaId(), codec), items.getName(), buffer(items, load), change.getKeep());
+                        runs.stream().map(run -> ItemRuns.array(run, load)).toList(), change.getKeep());
             }
         }
         return editor.build();
@@ -111,7 +117,7 @@ final class FieldChanges {
     }
 
     /** A checkpoint of format 1 kept the fields of a key that lacked a required one. */
-    private static List<FieldChange> afterUnfinished(byte[] row, List<FieldChange> later) {
+    private static Delta afterUnfinished(byte[] row, Delta later) {
         List<FieldChange> changes = new ArrayList<>();
         for (OffsetUpdates set : StoredWrites.parse(
                         ComposedValue.parser(), unsafeWrap(row).substring(1))
@@ -119,8 +125,13 @@ final class FieldChanges {
             changes.addAll(StoredWrites.setting(set.getUpdates(), UnaryOperator.identity())
                     .getChangesList());
         }
-        changes.addAll(later);
-        return changes;
+        Set<Integer> schemaIds = new LinkedHashSet<>(Deltas.schemaIds(changes));
+        schemaIds.addAll(later.getSchemaIdsList());
+        return Delta.newBuilder()
+                .addAllChanges(changes)
+                .addAllChanges(later.getChangesList())
+                .addAllSchemaIds(schemaIds)
+                .build();
     }
 
     private static ByteBuffer buffer(FieldValue value, Function<Part, ByteString> load) {

@@ -115,7 +115,7 @@ public final class RowReader {
             beforeReading.accept(PackedValues.unpackedBytes(row));
             row = PackedValues.unpack(row);
         }
-        return Resolved.of(FieldChanges.apply(row, delta.getChangesList(), part -> load(key, part), codec), position);
+        return Resolved.of(FieldChanges.apply(row, delta, part -> load(key, part), codec), position);
     }
 
     private static long size(Delta delta) {
@@ -140,8 +140,9 @@ public final class RowReader {
 
     Delta delta(StreamEntry entry) {
         boolean coded = entry.kind() == Kind.PUT && entry.offset() < 0;
-        return StoredWrites.delta(
+        Delta delta = StoredWrites.delta(
                 coded ? new StreamEntry(entry.key(), -1, Kind.PUT, streamForm(entry.value())) : entry);
+        return entry.offset() < 0 ? Deltas.completed(delta) : delta;
     }
 
     /** Of a put in a checkpoint, which is coded as the base is. */
@@ -184,7 +185,7 @@ public final class RowReader {
     }
 
     byte @Nullable [] pushedRow(byte[] key) {
-        return FieldChanges.apply(inBase(key), List.of(), Part::getInline, codec);
+        return FieldChanges.apply(inBase(key), Delta.getDefaultInstance(), Part::getInline, codec);
     }
 
     boolean seemsPushed(byte[] key) {

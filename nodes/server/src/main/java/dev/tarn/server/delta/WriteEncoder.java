@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
-import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.StoredWrite;
@@ -18,12 +17,11 @@ import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
-import java.nio.ByteBuffer;
 import java.util.TreeMap;
 
 /**
- * Turns sound records of the stream log into entries of about their own size. An entry depends on its record and the
- * log's clock alone. All that needs a schema is done here, so that a follower never waits for one.
+ * Turns sound records of the stream log into entries of about their own size. What an entry does depends on its record and
+ * the log's clock alone. All that needs a schema is done here, so that a follower never waits for one.
  */
 public final class WriteEncoder {
     private final DatasetCodec codec;
@@ -36,8 +34,12 @@ public final class WriteEncoder {
         orderBy = dataset.getSpec().getOrderBy();
     }
 
-    /** Adds the entry for a record, which the clock has just seen. */
-    public void add(FeedChunkBuilder chunk, StreamRecord record, long offset, LogClock clock) {
+    /**
+     * Adds the entry for a record, which the clock has just seen.
+     *
+     * @param run see {@link StoredWrites#add}
+     */
+    public void add(FeedChunkBuilder chunk, StreamRecord record, long offset, LogClock clock, long run) {
         long expiresAtMs = LongMath.saturatedAdd(clock.latestMs(), ttlMs);
         ByteString key = record.getKey();
         boolean ordered = !orderBy.isEmpty();
@@ -55,7 +57,7 @@ public final class WriteEncoder {
                 delta.setExpiresAtMs(expiresAtMs);
                 StoredWrites.setClock(write, clock.expiry());
             }
-            StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered);
+            StoredWrites.add(chunk, key, write.setDelta(delta).build(), ordered, run);
         } else if (record.hasDelete()) {
             chunk.add(key, offset, Kind.DELETE, ByteString.EMPTY);
         } else if (ttlMs > 0) {
@@ -83,24 +85,12 @@ public final class WriteEncoder {
 
     private Delta.Builder adding(FieldUpdates amounts) {
         Delta.Builder delta = Delta.newBuilder();
-        new TreeMap<>(amounts.getFieldsMap()).forEach((name, bytes) -> {
-            FieldTotal.Builder total =
-                    FieldTotal.newBuilder().setSchemaId(amounts.getSchemaId()).setName(name);
-            if (codec.updates().isWholeNumber(amounts.getSchemaId(), name)) {
-                total.setWhole(bytes.asReadOnlyByteBuffer().getLong());
-            } else {
-                total.setReal(bytes.asReadOnlyByteBuffer().getDouble());
-            }
-            delta.addChanges(
-                    FieldChange.newBuilder().setColumn(column(amounts, name)).addTotals(total));
-        });
+        new TreeMap<>(amounts.getFieldsMap())
+                .forEach((name, bytes) -> delta.addChanges(FieldChange.newBuilder()
+                        .setColumn(column(amounts, name))
+                        .addTotals(codec.updates()
+                                .total(new FieldPart(amounts.getSchemaId(), name, bytes.asReadOnlyByteBuffer())))));
         return delta;
-    }
-
-    /** In the form of the amounts that it is the sum of. */
-    static ByteBuffer amount(FieldTotal total) {
-        ByteBuffer amount = ByteBuffer.allocate(Long.BYTES);
-        return total.hasWhole() ? amount.putLong(0, total.getWhole()) : amount.putDouble(0, total.getReal());
     }
 
     private Delta.Builder appending(FieldUpdates lists, int keepLast) {

@@ -23,7 +23,10 @@ import java.util.concurrent.CompletableFuture;
  * <em>ready</em>. The loop says which are wanted, and one job at a time moves a step toward that.
  */
 final class HostedDeltas {
-    private static final String DIRECTORY = "deltas";
+    private static final String DIRECTORY = "deltas-2";
+    /** Release 0.2.0 folded by other rules, so its deltas are made again. */
+    private static final String OLD_DIRECTORY = "deltas";
+
     private static final String SCRATCH = "scratch";
     private static final long RETRY_MS = 1_000;
 
@@ -175,6 +178,7 @@ final class HostedDeltas {
         ServerDisk disk = replica.host().disk();
         if (sweptFor.isEmpty()) {
             disk.discard(directory(SCRATCH));
+            disk.discard(directory(OLD_DIRECTORY));
         }
         if (!sweptFor.equals(Optional.of(kept))) {
             List<String> names = kept.stream().map(HostedDeltas::name).toList();

@@ -112,7 +112,9 @@ final class LogReader {
                 activity.after(RETRY_MS, this::heartbeat);
                 return;
             }
-            beat.setExpiry(expiry.next(replica.stream().state(), sentMs));
+            // An older server would go on expiring values by the records that have no limit.
+            beat.setExpiry(expiry.next(replica.stream().state(), sentMs).toBuilder()
+                    .setRequired(States.inFormat(host.state().get(), 3)));
         }
         activity.when(
                 host.resources()

@@ -42,6 +42,7 @@ final class StreamWriter {
     private static final int ENTRY_GROWTH_BYTES = 24;
 
     private static final int STEPS_TO_ATTACH = 4;
+    private static final StreamRecord SKIPPED = StreamRecord.getDefaultInstance();
 
     private final StreamStore store;
     private final Supplier<Dataset> dataset;
@@ -52,6 +53,15 @@ final class StreamWriter {
     private volatile long limit = Long.MAX_VALUE;
     /** Stored, but its fold has failed, as on a full disk. Nothing else is taken until it has been shown. */
     private @Nullable FeedChunk unshown;
+
+    private Run lastRun = Run.NONE;
+    /** The position up to which this writer has seen that run go on. */
+    private long runEnd = -1;
+
+    /** Updates that all name one schema, from an offset on. */
+    private record Run(int schemaId, long start) {
+        static final Run NONE = new Run(0, 0);
+    }
 
     /** Why a write ended before its input did. */
     enum Obstacle {
@@ -178,7 +188,7 @@ final class StreamWriter {
             return screen.check(logged.value(), schemasCurrent);
         } catch (TarnException unsound) {
             skipped.add("offset " + logged.offset() + ": " + unsound.getMessage());
-            return Optional.of(StreamRecords.HEARTBEAT);
+            return Optional.of(SKIPPED);
         }
     }
 
@@ -213,9 +223,15 @@ final class StreamWriter {
 
         private @Nullable LogRecord last;
         private LogClock clock = store.state().clock();
+        private Run run;
 
         Draft(WriteEncoder encoder, long expectedBytes) {
             this.encoder = encoder;
+            StreamState start = store.state();
+            if (start.epoch() == StreamState.NO_EPOCH && dataset.get().getSpec().getTtlMs() > 0) {
+                clock = clock.afterGap();
+            }
+            run = runEnd == start.position() ? lastRun : Run.NONE;
             chunk.expect((int) Math.min(expectedBytes, chunkBytes));
         }
 
@@ -223,10 +239,15 @@ final class StreamWriter {
             last = logged;
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
+            int schemaId = StreamRecords.fields(record).getSchemaId();
+            if (schemaId != 0 && schemaId != run.schemaId()) {
+                run = new Run(schemaId, logged.offset());
+            }
             if (!record.hasHeartbeat()
+                    && record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET
                     && AppendWindows.admit(record, logged.appendTimeMs())
                     && (record.getIdBytes().isEmpty() || addId(record, logged))) {
-                encoder.add(chunk, record, logged.offset(), clock);
+                encoder.add(chunk, record, logged.offset(), clock, run.start());
             }
         }
 
@@ -244,6 +265,8 @@ final class StreamWriter {
         void apply() {
             if (last != null) {
                 StreamWriter.this.apply(chunk.finish(last.offset() + 1, last.epoch(), clock));
+                lastRun = run;
+                runEnd = last.offset() + 1;
             }
         }
     }

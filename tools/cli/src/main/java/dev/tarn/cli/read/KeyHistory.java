@@ -69,9 +69,11 @@ final class KeyHistory {
     /** The last put or delete that counted. */
     private @Nullable Entry whole;
 
-    private LogClock clock = LogClock.at(0);
+    private LogClock clock = LogClock.at(0).afterGap();
     private boolean hidesPush;
-    private long order = Long.MIN_VALUE;
+    private final long pushedOrder;
+    private long order;
+    private long deletedOrder;
     private long expiresMs = Long.MAX_VALUE;
 
     KeyHistory(Rules rules, KeyOrigin origin, int listed) {
@@ -82,18 +84,26 @@ final class KeyHistory {
         if (earlier.hasExpiresAtMs()) {
             expiresMs = earlier.getExpiresAtMs();
         }
+        pushedOrder = origin.hasPushedRow() ? orderOf(origin.getPushedRow().toByteArray()) : Long.MIN_VALUE;
+        deletedOrder = earlier.hasDeletedOrder() ? earlier.getDeletedOrder() : Long.MIN_VALUE;
         if (earlier.hasOrder()) {
             order = earlier.getOrder();
-        } else if (!rules.orderBy.isEmpty() && (hidesPush ? earlier.getRow().hasInline() : origin.hasPushedRow())) {
-            order = rules.codec
-                    .orderColumn()
-                    .ofValue(
-                            hidesPush
-                                    ? ByteBuffer.wrap(PackedValues.unpack(
-                                            earlier.getRow().getInline().toByteArray()))
-                                    : origin.getPushedRow().asReadOnlyByteBuffer())
-                    .orElse(order);
+        } else if (earlier.getRow().hasInline()) {
+            order = orderOf(PackedValues.unpack(earlier.getRow().getInline().toByteArray()));
+        } else {
+            order = orderBeneath();
         }
+    }
+
+    private long orderOf(byte[] row) {
+        return rules.orderBy.isEmpty()
+                ? Long.MIN_VALUE
+                : rules.codec.orderColumn().ofValue(ByteBuffer.wrap(row)).orElse(Long.MIN_VALUE);
+    }
+
+    /** Once all that was streamed has expired. */
+    private long orderBeneath() {
+        return hidesPush ? deletedOrder : pushedOrder;
     }
 
     /** For each record of the partition, whichever its key. */
@@ -101,6 +111,7 @@ final class KeyHistory {
         clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
         if (clock.expiry().latestMs() >= expiresMs) {
             expiresMs = Long.MAX_VALUE;
+            order = orderBeneath();
             undoApplied(Effect.EXPIRED);
         }
     }
@@ -163,6 +174,9 @@ final class KeyHistory {
             return Effect.LATE;
         }
         order = own.orElse(order);
+        if (write.hasDelete()) {
+            deletedOrder = own.orElse(deletedOrder);
+        }
         return Effect.APPLIED;
     }
 
