@@ -124,6 +124,11 @@ final class SimApplication extends SimNode {
         return localReadsBefore + status().localReads();
     }
 
+    /** As {@link #behind()}, and it must have all that was saved before a time. */
+    Optional<String> behind(long sinceMs) {
+        return status().lagMs() > world.scheduler.nowMs() - sinceMs ? Optional.of(this + " is " + status()) : behind();
+    }
+
     /** Once all is quiet: how it or its listener is still behind. */
     Optional<String> behind() {
         EmbeddedStatus status = status();

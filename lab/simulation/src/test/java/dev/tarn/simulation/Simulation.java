@@ -147,7 +147,8 @@ final class Simulation {
             replicas.awaitFresh(scheduler.nowMs(), RECOVERY_MS);
             scheduler.await(RECOVERY_MS, this::unfinishedPush);
         } while (version != world.truth.version());
-        world.applications.forEach(application -> scheduler.await(RECOVERY_MS, application::behind));
+        long quietMs = scheduler.nowMs();
+        world.applications.forEach(application -> scheduler.await(RECOVERY_MS, () -> application.behind(quietMs)));
         // The checker wants one version in all of the last reads, and checkpoints never stop.
         List<SimClient> readers =
                 traffic.clients().subList(0, world.shape.checkpointMs() == 0 ? World.REGIONS.size() : 1);

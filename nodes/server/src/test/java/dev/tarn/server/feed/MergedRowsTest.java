@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.known.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -168,6 +169,19 @@ class MergedRowsTest {
             assertThat(replica.read(either, "deleted")).isNull();
             assertThat(replica.read(either, "late")).isNull();
         }
+    }
+
+    @Test
+    @KnownBug(value = "W7", failsWith = "the deleted key")
+    void aPushRevivesNoDeletedKeyByAnOlderPut() {
+        spec.setOrderBy("t");
+        BareReplica replica = replica();
+        Layers before = replica.serve(NOTHING);
+        replica.write(replica.under(1).delete("k").setOrder(100));
+        Beneath push = replica.push(Map.of("other", Map.of("t", 1)));
+        replica.write(replica.under(1).put("k", Map.of("t", 50)));
+        assertThat(replica.read(before, "k")).isNull();
+        assertThat(replica.read(replica.serve(push), "k")).as("the deleted key").isNull();
     }
 
     @Test

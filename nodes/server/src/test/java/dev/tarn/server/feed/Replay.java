@@ -46,11 +46,14 @@ record Replay(List<Write> log, boolean ordered, long ttlMs) {
         Map<String, Object> row = push.rows().get(key);
         Map<String, Object> afterExpiry = row;
         long order = row == null ? Long.MIN_VALUE : (long) row.get(ORDER);
+        long orderAfterExpiry = order;
+        long deletedOrder = Long.MIN_VALUE;
         long expiresAtMs = Long.MAX_VALUE;
         for (int offset = push.cut(); offset < position; offset++) {
             Write write = log.get(offset);
-            if (write.savedMs() >= expiresAtMs) {
+            if (write.change() == Change.HEARTBEAT && write.savedMs() >= expiresAtMs) {
                 row = afterExpiry;
+                order = orderAfterExpiry;
                 expiresAtMs = Long.MAX_VALUE;
             }
             if (!write.key().equals(key) || isRepeat(offset)) {
@@ -70,6 +73,8 @@ record Replay(List<Write> log, boolean ordered, long ttlMs) {
             if (write.change() == Change.PUT || write.change() == Change.DELETE) {
                 row = write.change() == Change.PUT ? write.fields() : null;
                 afterExpiry = null;
+                deletedOrder = write.change() == Change.DELETE ? order : deletedOrder;
+                orderAfterExpiry = deletedOrder;
             } else {
                 row = updated(row == null ? new HashMap<>() : new HashMap<>(row), write);
             }

@@ -1,5 +1,6 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.proto.ExpiryLimit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -200,6 +201,11 @@ class StreamModelTest {
             case ADD -> record.setAdd(codec.updates().amounts(write.fields()));
             case APPEND ->
                 record.setAppend(codec.updates().items(write.fields())).setKeepLast(write.keepLast());
+        }
+        if (write.change() == Change.HEARTBEAT) {
+            record.getExpiryBuilder().setUntilMs(write.savedMs()).setRequired(true);
+        } else if (log.size() % 2 == 0) {
+            record.setExpiry(ExpiryLimit.getDefaultInstance());
         }
         if (write.eventMs() != null) {
             record.setEventMs(write.eventMs());
