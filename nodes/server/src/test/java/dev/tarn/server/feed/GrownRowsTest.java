@@ -69,7 +69,6 @@ class GrownRowsTest {
     }
 
     @Test
-    @KnownBug(value = "H15", failsWith = "the limit is 50331648")
     void aVeryWideRowDoesNotStopItsPartition() {
         setAllFieldsOf(4);
 
@@ -77,7 +76,6 @@ class GrownRowsTest {
     }
 
     @Test
-    @KnownBug(value = "H15", failsWith = "the checkpoint's largest value")
     void aVeryWideRowFitsInACheckpoint() {
         setAllFieldsOf(2);
         IntSummaryStatistics sizes = new IntSummaryStatistics();

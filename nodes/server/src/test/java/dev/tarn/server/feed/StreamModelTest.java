@@ -1,6 +1,5 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.proto.ExpiryLimit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;

@@ -1,0 +1,13 @@
+# H40: other datasets' pushes brought a checkpoint early
+
+**Found by** a tester, a model: report servers.md, from a lead in the simulation.
+
+**How it showed.** With twelve other pushes running, a checkpoint of 120 s came after 75 s, and took the rollback away.
+
+**Cause.** A version's age was counted in control records, as if all were heartbeats.
+
+**Fix.** It is counted in heartbeats.
+
+**Cost.** None.
+
+**Test.** `CheckpointerTest`, which failed before the fix. RESULT(H40)
