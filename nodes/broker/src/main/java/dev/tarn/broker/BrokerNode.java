@@ -94,7 +94,7 @@ public final class BrokerNode implements RunningNode {
         files = new KafkaFiles(cluster, node);
         Files.createDirectories(Path.of(node.dir()));
         disk = Disk.open(cluster.id(), node, files);
-        roster = new Roster(cluster, this::kafka);
+        roster = new Roster(cluster, node, this::kafka);
         timekeeper = new Timekeeper(roster, node);
         standIn = new StandIn(cluster, node, roster, timekeeper::awaitTime);
         transport = new NettyTransport(cluster, 1);
@@ -281,12 +281,14 @@ public final class BrokerNode implements RunningNode {
         metadataLogEnd().ifPresent(report::setMetadataLogEnd);
         kafka().flatMap(EmbeddedKafka::quorum).ifPresent(quorum -> quorum.overtake(request.getQuorumEpoch()));
         report.setWantsVote(disk.stamp().getVotes() && roster.wanted().contains(node));
+        if (request.getStarting() || request.getAwaitsVote()) {
+            report.putAllAllWitnessed(disk.allWitnessed());
+        }
         if (request.getStarting()) {
             report.setStandsIn(standIn.isRunning());
             Optional.of(roster.ownVoters())
                     .filter(own -> own.getVotersCount() > 0)
                     .ifPresent(report::setVoters);
-            report.putAllAllWitnessed(disk.allWitnessed());
             kafka().flatMap(running -> running.describe(KafkaLayout.brokerId(request.getNode()), request))
                     .ifPresent(report::setMetadata);
         }
@@ -341,6 +343,7 @@ public final class BrokerNode implements RunningNode {
 
     private void heardFrom(NodeConfig voter, DiskReport report) {
         disk.witness(voter.name(), report.getTick());
+        report.getAllWitnessedMap().forEach(disk::witness);
         if (report.hasLeadsEpoch()) {
             serving()
                     .flatMap(EmbeddedKafka::quorum)

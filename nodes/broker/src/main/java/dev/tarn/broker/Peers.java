@@ -45,7 +45,13 @@ final class Peers {
 
     /** Doesn't wait for the voters to hear it. Their replies go to the listener. */
     void tell(long tick, int quorumEpoch, BiConsumer<NodeConfig, DiskReport> listener) {
-        call(witnesses(), CompareDisks.newBuilder().setTick(tick).setQuorumEpoch(quorumEpoch))
+        boolean awaitsVote = roster.wanted().contains(self) && !roster.voters().contains(self);
+        call(
+                        witnesses(),
+                        CompareDisks.newBuilder()
+                                .setTick(tick)
+                                .setQuorumEpoch(quorumEpoch)
+                                .setAwaitsVote(awaitsVote))
                 .forEach((voter, reply) -> reply.thenAccept(report -> {
                     if (report != null) {
                         listener.accept(voter, report);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Roster {
     private static final int SAFE_REGIONS = 3;
 
+    private final NodeConfig self;
     private final LogNodes members;
     private final Supplier<Optional<EmbeddedKafka>> kafka;
     /** By broker id. A node that is retired keeps its name here, and one that was retired earlier has none. */
@@ -37,7 +38,8 @@ final class Roster {
     private List<KnownBroker> holders = List.of();
     private @Nullable MetadataImage image;
 
-    Roster(ClusterConfig cluster, Supplier<Optional<EmbeddedKafka>> kafka) {
+    Roster(ClusterConfig cluster, NodeConfig self, Supplier<Optional<EmbeddedKafka>> kafka) {
+        this.self = self;
         this.kafka = kafka;
         members = new LogNodes(cluster);
         rememberMembers();
@@ -50,7 +52,7 @@ final class Roster {
     }
 
     private void rememberMembers() {
-        members.get().forEach(node -> known.put(KafkaLayout.brokerId(node), node));
+        members().forEach(node -> known.put(KafkaLayout.brokerId(node), node));
     }
 
     /** What this node's disk says, while Kafka is stopped. */
@@ -99,11 +101,18 @@ final class Roster {
 
     /** Those that should vote. */
     List<NodeConfig> wanted() {
-        return members.voters();
+        return withSelf(members.voters());
     }
 
     List<NodeConfig> members() {
-        return members.get();
+        return withSelf(members.get());
+    }
+
+    /** If this node was retired and taken back, the record's entry for it is not equal to its own. */
+    private List<NodeConfig> withSelf(List<NodeConfig> nodes) {
+        return nodes.stream()
+                .map(node -> node.name().equals(self.name()) ? self : node)
+                .toList();
     }
 
     /** The members, and the retired nodes that still vote or hold copies. */

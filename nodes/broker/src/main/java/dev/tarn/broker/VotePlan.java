@@ -49,24 +49,23 @@ record VotePlan(List<Seat> seats) {
                         .sorted(fewestVotes);
         return forward.filter(this::isSafe)
                 .min(Comparator.comparing(seat -> share(after(seat))))
-                .or(() -> wayBack(votes).min(leastUse.thenComparing(Seat::wanted)));
+                .or(() -> wayBack().min(leastUse.thenComparing(Seat::wanted)));
     }
 
     private boolean isSafe(Seat seat) {
         Share share = share(after(seat));
+        boolean passable = share == Share.HALF || share(where(Seat::wanted)) != Share.MINORITY;
         return hasQuorum(after(seat))
-                && (share.compareTo(share(where(Seat::wanted))) <= 0
-                        || (share == Share.HALF && where(Seat::wanted).stream().allMatch(Seat::isReady)));
+                && (share == Share.MINORITY
+                        || (passable && where(Seat::wanted).stream().allMatch(Seat::isReady)));
     }
 
-    /** The votes of a region that has too many. */
-    private Stream<Seat> wayBack(Multiset<String> votes) {
-        return share(where(Seat::votes)).compareTo(share(where(Seat::wanted))) <= 0
-                ? Stream.empty()
-                : where(Seat::votes).stream()
-                        .filter(seat -> votes.count(seat.region()) > 1
-                                && 2 * votes.count(seat.region()) >= votes.size()
-                                && hasQuorum(after(seat)));
+    /** The votes without which the largest region would have a smaller share. With two regions, none would help. */
+    private Stream<Seat> wayBack() {
+        return where(Seat::votes).stream()
+                .filter(seat -> share(where(Seat::wanted)) == Share.MINORITY
+                        && share(after(seat)).compareTo(share(where(Seat::votes))) < 0
+                        && hasQuorum(after(seat)));
     }
 
     private List<Seat> after(Seat changed) {

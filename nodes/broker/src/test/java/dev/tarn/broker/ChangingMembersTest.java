@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class ChangingMembersTest {
     private final ClusterConfig cluster = withNodes(6).withVotersPerRegion(2);
     private final List<NodeConfig> nodes = withNodes(7).nodes();
-    private final Roster roster = new Roster(cluster, Optional::empty);
+    private final Roster roster = new Roster(cluster, nodes.get(3), Optional::empty);
     private final Map<NodeConfig, DiskReport> reports = new HashMap<>();
 
     @Test
@@ -61,6 +61,13 @@ class ChangingMembersTest {
                 .extracting(NodeConfig::guardAddress)
                 .isEqualTo(nodes.stream().map(NodeConfig::guardAddress).toList());
         assertThat(roster.wanted()).isEqualTo(nodes.subList(0, 3));
+    }
+
+    @Test
+    void aNodeThatWasRetiredAndTakenBackKnowsItself() {
+        roster.follow(Memberships.of(withNodes(3)));
+        roster.follow(Memberships.of(cluster));
+        assertThat(roster.wanted()).contains(nodes.get(3));
     }
 
     @Test

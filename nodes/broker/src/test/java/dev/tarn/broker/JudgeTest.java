@@ -148,7 +148,7 @@ class JudgeTest {
                 .build();
         Map<NodeConfig, DiskReport> others = new LinkedHashMap<>(reports);
         others.remove(self);
-        Roster roster = new Roster(cluster, Optional::empty);
+        Roster roster = new Roster(cluster, self, Optional::empty);
         roster.hear(others.values());
         return new Judge(roster, self, stamp, others).decide(waitedMs);
     }

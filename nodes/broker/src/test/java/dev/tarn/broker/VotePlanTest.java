@@ -40,6 +40,17 @@ class VotePlanTest {
     }
 
     @Test
+    void aRegionWhoseVotersAreBeingRebuiltCostsTheOthersNoVote() {
+        assertThat(steps("c1 c2 c3 w1 w2 w3", NINE, "e1 e2 e3")).isEmpty();
+        assertThat(steps("c1 w1", THREE, "e1")).isEmpty();
+    }
+
+    @Test
+    void aClusterOfTwoRegionsCanMoveAVoteToo() {
+        assertThat(steps("c1 e1", "c1 e2", "")).containsExactly("+e2", "-e1");
+    }
+
+    @Test
     void aLostRegionKeepsItsVoteUntilItsSuccessorHasOne() {
         assertThat(steps(THREE, "c1 e1 n1", "n1 w1")).isEmpty();
         assertThat(steps(THREE, "c1 e1 n1 w1", "w1")).containsExactly("+n1");

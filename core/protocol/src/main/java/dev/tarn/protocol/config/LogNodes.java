@@ -13,11 +13,13 @@ import java.util.function.Supplier;
  * here. Any thread may call.
  */
 public final class LogNodes implements Supplier<List<NodeConfig>> {
+    private final List<NodeConfig> inFile;
     private volatile List<NodeConfig> nodes;
     private volatile Members members;
 
     public LogNodes(ClusterConfig cluster) {
-        nodes = cluster.nodes(Role.LOG);
+        inFile = cluster.nodes(Role.LOG);
+        nodes = inFile;
         members = Memberships.of(cluster);
     }
 
@@ -29,9 +31,8 @@ public final class LogNodes implements Supplier<List<NodeConfig>> {
         List<NodeConfig> next = new ArrayList<>(
                 nodes.stream().filter(node -> find(recorded, node).isPresent()).toList());
         for (LogNode node : recorded.getLogNodesList()) {
-            if (!node.getHost().isEmpty()
-                    && next.stream().noneMatch(known -> known.name().equals(node.getName()))) {
-                next.add(at(node.getName(), node.getRegion(), node.getHost(), node.getPort()));
+            if (next.stream().noneMatch(known -> known.name().equals(node.getName()))) {
+                addressOf(node).ifPresent(next::add);
             }
         }
         members = recorded;
@@ -39,6 +40,15 @@ public final class LogNodes implements Supplier<List<NodeConfig>> {
             nodes = List.copyOf(next);
         }
         return true;
+    }
+
+    /** An earlier release recorded no address. */
+    private Optional<NodeConfig> addressOf(LogNode node) {
+        return node.getHost().isEmpty()
+                ? inFile.stream()
+                        .filter(known -> known.name().equals(node.getName()))
+                        .findAny()
+                : Optional.of(at(node.getName(), node.getRegion(), node.getHost(), node.getPort()));
     }
 
     /** A log node of which only the address is known. */
