@@ -47,7 +47,13 @@ public record ReadOptions(
         return new ReadOptions(session, timeout, cache, heldPush);
     }
 
-    /** See {@link TarnClient#newCache}. Scores never come from a cache. */
+    /**
+     * See {@link TarnClient#newCache}. Scores never come from a cache.
+     *
+     * <p>It spares servers the keys that it holds, but hardly any messages of large batches, and it costs the client CPU and
+     * lag. So it is off by default. Turn it on for small reads of popular keys. See journal/client-cache.md, which leads to
+     * the figures.
+     */
     public ReadOptions withCache(ReadCache cache) {
         return new ReadOptions(session, timeout, cache, heldPush);
     }

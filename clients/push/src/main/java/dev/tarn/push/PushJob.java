@@ -95,6 +95,10 @@ public final class PushJob {
     /**
      * Has the push's values compressed with zstd. It trains the dictionary on the calling thread, for about a second. Call
      * it once, and wait for the result before starting a task or handing out the {@link #target}. If it fails, abort.
+     *
+     * <p>Records of named features shrank 4.3 times, on disk and on the wire, and ids and floats hardly at all. It is off by
+     * default since it takes a pass for the sample, and a server spends about 20 microseconds to unpack a record of 15 KB
+     * for a projection or a score. Turn it on for large records that are read whole. See journal/compression.md.
      */
     public CompletableFuture<Void> compress(Sample sample) {
         Coding coding = sample.train();

@@ -40,10 +40,15 @@ record WriteOptions(CaseInsensitiveStringMap given) {
         return new TarnPush(Target.of(given), asOf);
     }
 
+    /** See {@link PushJob#compress} for what it gains, and why it is off. */
     boolean compress() {
         return given.getBoolean(COMPRESS, false);
     }
 
+    /**
+     * Lets a push outlast a shuffle that is computed again, which saves running the job anew; that wasn't measured. It is off
+     * since rows that vary would then be lost unseen. Turn it on for a job whose rows never vary. See journal/spark-shuffle.md.
+     */
     boolean deterministic() {
         return given.getBoolean(DETERMINISTIC, false);
     }

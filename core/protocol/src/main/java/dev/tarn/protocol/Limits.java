@@ -38,7 +38,11 @@ public final class Limits {
     /** A client holds writes back while more than this is on its way to their partition: four of the log's batches. */
     public static final int UNSAVED_PARTITION_BYTES = 16 << 20;
 
-    /** Set to {@code true} in the environment of servers and controllers, it lifts the budgets for bulk copies. */
+    /**
+     * Set to {@code true} in the environment of servers and controllers, it lifts the budgets for bulk copies. A region's
+     * rebuild then took 18 s, not 39. It is off since reads' p99 rose from 1.1 to 8.3 ms meanwhile, so turn it on only to
+     * compare. See journal/rebuilds.md.
+     */
     public static final String UNLIMITED_BUDGETS = "TARN_UNLIMITED_BUDGETS";
 
     private Limits() {}

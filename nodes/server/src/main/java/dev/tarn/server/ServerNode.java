@@ -37,6 +37,9 @@ public final class ServerNode implements RunningNode {
     private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
     private static final int THREADS_PER_POOL = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     private static final long CLOSE_SECONDS = 5;
+    // The launcher turns both on, but not for nodes that share their cores, which would only hold each other up. A cold
+    // server
+    // failed 5,689 reads as it took 22,000 a second, and warming takes up to 20 s. See journal/warm-up.md.
     private static final boolean REHEARSES = Boolean.getBoolean("tarn.rehearse");
     private static final boolean WARMS_FIRST = REHEARSES && Boolean.getBoolean("tarn.warm.first");
 

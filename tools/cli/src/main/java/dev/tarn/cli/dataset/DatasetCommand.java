@@ -56,6 +56,11 @@ public final class DatasetCommand {
         @Option(names = "--key", paramLabel = "COL", split = ",", description = "The key's columns.")
         List<String> keyColumns = new ArrayList<>();
 
+        /**
+         * With it a server among 300 read 16,000 keys a second at a p99 under 15 ms, which no rate held without it. It is off
+         * since a prefix must fit one partition, and a popular one loads only that one's servers. Turn it on where a batch-get's
+         * keys share a prefix. See journal/fan-out.md and journal/hot-prefix.md.
+         */
         @Option(
                 names = "--place-by",
                 paramLabel = "COL",

@@ -52,6 +52,7 @@ public final class PushCommand extends Subcommand {
     @Nullable
     String latestBy;
 
+    /** See {@link PushJob#compress} for what it gains, and why it is off. */
     @Option(
             names = "--compress",
             description = "Store and send the values with zstd, and a dictionary that is trained on the first rows.")
