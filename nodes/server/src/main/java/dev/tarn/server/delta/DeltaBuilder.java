@@ -57,8 +57,8 @@ final class DeltaBuilder {
             next.setRow(write.getRow());
         }
         (write.hasOrder() ? OptionalLong.of(write.getOrder()) : order).ifPresent(next::setOrder);
-        if (write.hasExpiresAtMs() && Deltas.isOrderedDelete(write)) {
-            next.setDeletedOrder(write.getOrder());
+        if (write.hasExpiresAtMs() && write.getHidesBase() && !write.hasRow() && next.hasOrder()) {
+            next.setDeletedOrder(next.getOrder());
         }
         for (int schemaId : Deltas.schemaIds(write.getChangesList())) {
             if (!next.getSchemaIdsList().contains(schemaId)) {

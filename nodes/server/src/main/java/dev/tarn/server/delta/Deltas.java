@@ -33,7 +33,7 @@ final class Deltas {
         return delta.toBuilder().clearExpiresAtMs().clearRow().clearChanges().clearSchemaIds();
     }
 
-    static boolean isOrderedDelete(Delta delta) {
+    private static boolean isOrderedDelete(Delta delta) {
         return delta.hasOrder() && delta.getHidesBase() && !delta.hasRow() && delta.getChangesCount() == 0;
     }
 

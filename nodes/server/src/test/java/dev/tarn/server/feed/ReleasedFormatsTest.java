@@ -11,6 +11,7 @@ import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.ControlRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.OffsetBlock;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
@@ -20,6 +21,7 @@ import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.replica.ReplicaId;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
@@ -102,6 +104,37 @@ class ReleasedFormatsTest {
                 .formatted(copyUpdates("expired").getId()));
         try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES)) {
             assertThat(store.state().position()).isZero();
+        }
+    }
+
+    @Test
+    void aCheckpointWithATotalForEachSchemaGoesOnWithTheStream() throws IOException {
+        copy(FIXTURES.resolve("format-2/merged"), dir.resolve("server"));
+        try (ServerDisk disk =
+                ServerDisk.open(dir.resolve("server"), "944334d0-2809-4bd4-9742-fea439516d6c", "central-server-1")) {
+            Dataset dataset = disk.savedState().getDatasetsOrThrow("merged");
+            ReplicaId id = new ReplicaId(dataset.getId(), 0);
+            Push push = States.push(dataset, 0xf1a44b671952ea91L).orElseThrow();
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            try (StreamStore stream = StreamStore.open(disk.streamDir(id), SEGMENT_BYTES);
+                    Base base = Base.open(disk.baseDir(id, push.getOver()));
+                    Base rows = Base.open(disk.baseDir(id, push.getId()));
+                    DeltaStore deltas = DeltaStore.open(
+                            dir.resolve("deltas"),
+                            stream,
+                            new Beneath(base, new Checkpoint(rows, push.getId()), push.getCut(0), Long.MIN_VALUE),
+                            Sizes.DEFAULT)) {
+                BareReplica.attach(new StreamWriter(stream, () -> dataset, SEGMENT_BYTES), deltas);
+                RowReader reader = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP);
+                assertThat(Stream.of("pushed", "started")
+                                .map(key -> codec.values()
+                                        .toRecord(
+                                                reader.read(key.getBytes(UTF_8)).value()))
+                                .map(GenericRecord::toString))
+                        .containsExactly(
+                                "{\"n\": 8, \"x\": 2.0, \"credits\": 1, \"seen\": [0, 1, 2, 3, 4, 5, 6]}",
+                                "{\"n\": 3, \"x\": 1.5, \"credits\": 100, \"seen\": [1, 2, 3, 4, 5, 6]}");
+            }
         }
     }
 

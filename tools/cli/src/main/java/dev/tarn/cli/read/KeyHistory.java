@@ -175,7 +175,7 @@ final class KeyHistory {
         }
         order = own.orElse(order);
         if (write.hasDelete()) {
-            deletedOrder = own.orElse(deletedOrder);
+            deletedOrder = order;
         }
         return Effect.APPLIED;
     }
