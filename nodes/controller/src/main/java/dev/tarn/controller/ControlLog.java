@@ -151,8 +151,8 @@ final class ControlLog {
                         reason -> {
                             reason.ifPresent(this::stopAsLost);
                             if (!stopped) {
-                                if (lost != null && cursor != null) {
-                                    resumption.resumeIfAllowed(topic, state());
+                                if (cursor != null && (lost != null || loaded)) {
+                                    resumption.resumeIfAllowed(topic, state(), lost != null);
                                 }
                                 loop.schedule(SILENT_MS, () -> watch(offset));
                             }
@@ -345,7 +345,9 @@ final class ControlLog {
 
     private static ControlRecord parse(LogRecord record) {
         try {
-            return ControlRecord.parseFrom(record.value());
+            return ControlRecord.parseFrom(record.value()).toBuilder()
+                    .setLogEpoch(record.epoch())
+                    .build();
         } catch (InvalidProtocolBufferException e) {
             LOG.warn("Skipping the malformed control record at offset {}", record.offset());
             return NO_CHANGE;

@@ -59,16 +59,17 @@ final class Resumption {
         allowedUntilMs = loop.nowMs() + ALLOWED_MS;
     }
 
-    /** Call it now and then while the log is lost. */
-    void resumeIfAllowed(Topic topic, ClusterState own) {
+    /** Call it now and then. A controller that has started since the loss may not have noticed it, and the servers tell. */
+    void resumeIfAllowed(Topic topic, ClusterState own, boolean noticed) {
         if (running || loop.nowMs() >= allowedUntilMs) {
             return;
         }
         running = true;
         witnesses
                 .ask()
-                .thenCompose(servers -> furthest(topic, own, servers))
-                .thenComposeAsync(state -> append(topic, state, own), loop)
+                .thenCompose(servers -> noticed || isDisowned(own, servers)
+                        ? furthest(topic, own, servers).thenComposeAsync(state -> append(topic, state, own), loop)
+                        : CompletableFuture.completedFuture(null))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             running = false;
@@ -79,6 +80,14 @@ final class Resumption {
                             }
                         },
                         loop);
+    }
+
+    private static boolean isDisowned(ClusterState own, Witnesses.Survey servers) {
+        long differing = servers.holders().stream()
+                .filter(holder ->
+                        Lineage.conflict(own, holder.standing().getPosition()).isPresent())
+                .count();
+        return 2 * differing > servers.holders().size();
     }
 
     private CompletableFuture<ClusterState> furthest(Topic topic, ClusterState own, Witnesses.Survey servers) {
@@ -108,7 +117,7 @@ final class Resumption {
                 : witnesses.stateOf(best.get());
     }
 
-    private CompletableFuture<?> append(Topic topic, ClusterState state, ClusterState own) {
+    private CompletableFuture<Long> append(Topic topic, ClusterState state, ClusterState own) {
         if (loop.nowMs() >= allowedUntilMs) {
             return CompletableFuture.completedFuture(null);
         }
@@ -117,8 +126,10 @@ final class Resumption {
         long read = Longs.max(
                 state.getNextOffset(), own.getNextOffset(), witnesses.lastSeen().getNextOffset());
         byte[] filler = ControlFold.padding(state).toByteArray();
-        CompletableFuture<?> appended = log.append(topic, 0, filler)
-                .thenCompose(offset -> new Padding(loop, log).pad(topic, 0, filler, offset + 1, read + MARGIN_RECORDS));
+        CompletableFuture<Long> appended = log.append(topic, 0, filler)
+                .thenCompose(offset -> new Padding(loop, log)
+                        .pad(topic, 0, filler, offset + 1, read + MARGIN_RECORDS)
+                        .thenApply(_ -> offset));
         for (ControlRecord part : Snapshots.resumption(state)) {
             appended = appended.thenCompose(_ -> log.append(topic, 0, part.toByteArray()));
         }

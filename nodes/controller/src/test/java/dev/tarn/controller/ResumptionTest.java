@@ -9,8 +9,10 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Quota;
+import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.States;
 import java.util.List;
@@ -109,5 +111,25 @@ class ResumptionTest {
         override(controllers);
         assertThat(cluster.state().getResumedOffset()).isZero();
         assertThat(cluster.state().getNextOffset()).isLessThan(1_000);
+    }
+
+    /** They have no note of what they had read, and other records fill the lost offsets before any claim. */
+    @Test
+    void aLossThatNoControllerNoticesIsSeenByTheServersAndCanBeOverridden() {
+        long read = cluster.state().getNextOffset();
+        cluster.controllers.values().forEach(Controller::close);
+        cluster.loop.runFor(1_000);
+        cluster.log.truncate(Topic.CONTROL, 0, kept);
+        for (long offset = kept; offset < read + 20; offset++) {
+            cluster.join(cluster.admin.append(Topic.CONTROL, 0, ControlFold.NO_CHANGE.toByteArray()));
+        }
+        cluster.lastSeen = LogPosition.getDefaultInstance();
+        controllers.forEach(cluster::startController);
+        cluster.loop.runFor(20_000);
+        assertThat(cluster.servers.values())
+                .as("servers that see the loss")
+                .allMatch(server -> server.follower.logLost().isPresent());
+        override(controllers);
+        assertAllGoOn();
     }
 }

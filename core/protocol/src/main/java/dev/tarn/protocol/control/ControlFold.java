@@ -55,7 +55,7 @@ public final class ControlFold {
         if (offset < state.getNextOffset()) {
             return new Outcome(state, null, false);
         }
-        ClusterState.Builder next = state.toBuilder().setNextOffset(offset + 1);
+        ClusterState.Builder next = past(state, offset, record);
         try {
             switch (record.getChangeCase()) {
                 case COMMAND -> command(next, offset, record.getCommand());
@@ -73,13 +73,19 @@ public final class ControlFold {
             }
         } catch (RuntimeException rejection) {
             // Even a fault in a rule is the same on every node, and must not stop all that comes after the record.
-            return new Outcome(
-                    state.toBuilder().setNextOffset(offset + 1).build(),
-                    TarnException.from(rejection),
-                    record.hasCommand());
+            return new Outcome(past(state, offset, record).build(), TarnException.from(rejection), record.hasCommand());
         }
         ClusterState after = next.build();
         return new Outcome(after, null, notable(state, after, record));
+    }
+
+    /** What even a rejected record changes. */
+    private static ClusterState.Builder past(ClusterState state, long offset, ControlRecord record) {
+        ClusterState.Builder next = state.toBuilder().setNextOffset(offset + 1);
+        if (record.hasLogEpoch() && record.getLogEpoch() != state.getLogEpoch() && States.inFormat(state, 3)) {
+            Lineage.addClaim(next.setLogEpoch(record.getLogEpoch()), offset, record.getLogEpoch());
+        }
+        return next;
     }
 
     public static ControlRecord record(Command command) {

@@ -9,8 +9,8 @@ import java.util.Optional;
 
 /**
  * Tells whether two states come from one history of one log. Offsets alone can't: a log that was founded anew, or that
- * lost its end, uses the same offsets again. The first has another id. In the second, controllers have to start again
- * and claim their regions, so its claims differ from those of the lost end.
+ * lost its end, uses the same offsets again. The first has another id. The second goes on in another epoch,
+ * and its controllers claim their regions again. Both count as claims, which thus differ from those of the lost end.
  */
 public final class Lineage {
     private static final int CLAIMS_KEPT = 256;

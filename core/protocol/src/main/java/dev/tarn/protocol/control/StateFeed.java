@@ -179,7 +179,11 @@ public final class StateFeed {
             if (record.hasCommand() || record.getDecision().hasActivate()) {
                 awaitedOffset = offset + 1;
             }
-            remember(offset, record.hasSnapshot() || record.hasSnapshotPart() ? ControlFold.NO_CHANGE : record);
+            remember(
+                    offset,
+                    record.hasSnapshot() || record.hasSnapshotPart()
+                            ? record.toBuilder().clearChange().build()
+                            : record);
             if (outcome.notable()) {
                 notableOffset = offset + 1;
             }

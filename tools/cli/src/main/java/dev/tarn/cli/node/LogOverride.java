@@ -71,7 +71,7 @@ final class LogOverride extends Subcommand {
                             .put("cause", lost));
                 }
             }
-            if (confirm && (stopped || !holding.isEmpty())) {
+            if (confirm) {
                 // They learn only later whether the control log is among what the log nodes give up.
                 controllers.forEach(node -> ask(transport, node, override));
                 holding.forEach(node -> call(transport, node, override, OVERRIDE_TIMEOUT_MS));
