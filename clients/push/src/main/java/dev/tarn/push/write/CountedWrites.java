@@ -75,6 +75,7 @@ public final class CountedWrites {
         changes.forEach(change -> search.missing.add(Label.of(change)));
         List<Long> ends = await(Cut.take(client, dataset.getSpec().getName())).offsets();
         try (LogAdmin log = new KafkaLogAdmin(client.cluster())) {
+            log.follow(client.admin().state().getMembers());
             List<Long> firsts = await(log.offsetsAt(topic, partitions, fromMs - CLOCK_SLACK_MS));
             List<Long> starts = await(log.startOffsets(topic, partitions));
             changes.stream()
