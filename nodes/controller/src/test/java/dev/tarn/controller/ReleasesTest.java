@@ -125,6 +125,31 @@ class ReleasesTest {
     }
 
     @Test
+    void anAcceptedLossGoesBackToTheVersionBeneathACheckpoint() {
+        create(DatasetSpec.newBuilder().setKeep(3));
+        run(command().setOpenStream(Nothing.getDefaultInstance()));
+        push(101, 102);
+        cluster.loop.runFor(5_000);
+        run(command()
+                .setBeginPush(BeginPush.newBuilder()
+                        .setPushId(103)
+                        .setTimeMs(cluster.wallMs())
+                        .setCheckpointOf(2)));
+        SealPush.Builder seal =
+                SealPush.newBuilder().setPushId(103).setConfirmed(true).addMinPosition(100);
+        seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
+        run(command().setSealPush(seal));
+        until(() -> current().getPushId() == 103);
+
+        for (int losses = 0; losses < 2; losses++) {
+            run(command().setAcceptLoss(Nothing.getDefaultInstance()));
+            assertThat(kept()).containsExactly("1=101", "4=102");
+        }
+        run(rollBack());
+        assertThat(name(current())).isEqualTo("5=101");
+    }
+
+    @Test
     void rollsBackToAnyKeptVersion() {
         create(DatasetSpec.newBuilder().setKeep(3));
         run(command().setOpenStream(Nothing.getDefaultInstance()));

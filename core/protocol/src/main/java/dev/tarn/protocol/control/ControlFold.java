@@ -160,7 +160,12 @@ public final class ControlFold {
                 dataset.setStreamed(true).setTakesIds(true);
             }
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
-            case ACCEPT_LOSS -> DatasetRules.acceptLoss(state, dataset);
+            case ACCEPT_LOSS -> {
+                DatasetRules.acceptLoss(state, dataset);
+                if (States.inFormat(state, 3)) {
+                    RollbackRules.leaveCheckpoints(dataset, offset);
+                }
+            }
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());

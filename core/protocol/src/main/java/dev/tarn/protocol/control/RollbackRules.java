@@ -6,6 +6,9 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.TarnException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -48,6 +51,34 @@ final class RollbackRules {
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
             VersionRules.abortOvertaken(dataset, added);
         }
+        VersionRules.dropUnneeded(dataset);
+    }
+
+    /**
+     * A checkpoint leaves out the keys that were written again after its cut, and the log may have lost those writes. So
+     * the oldest kept version that reads the same takes the place of the current one.
+     */
+    static void leaveCheckpoints(Dataset.Builder dataset, long offset) {
+        PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
+        long beneath = pushBeneath(dataset, States.currentVersion(dataset));
+        List<Version> alike = dataset.getVersionsList().stream()
+                .filter(version -> pushBeneath(dataset, version) == beneath)
+                .toList();
+        Version oldest = Collections.min(
+                alike,
+                Comparator.comparingInt(version -> dataset.getPushesList().indexOf(push(dataset, version))));
+        if (oldest.equals(States.currentVersion(dataset))) {
+            return;
+        }
+        if (dataset.hasCanary()) {
+            throw Rejections.conflict("Region " + dataset.getCanary().getCanaryRegion() + " is trying a push of "
+                    + name(dataset) + ". End that first, with `tarn abort`");
+        }
+        VersionRules.restore(dataset, offset, oldest, States.currentVersion(dataset));
+        alike.stream()
+                .filter(version -> !version.equals(oldest))
+                .forEach(version ->
+                        dataset.removeVersions(dataset.getVersionsList().indexOf(version)));
         VersionRules.dropUnneeded(dataset);
     }
 
