@@ -8,11 +8,13 @@ halted replica reaches. With fewer writes it worked, and understated its lag.
 **Cause.** It compared offsets of two histories.
 
 **Fix.** A replica says when it holds the stream from before a loss. The export takes the furthest of those, whatever the log's
-end, gives that replica's own lag, and names the partitions.
+end, and gives that replica's own lag. It then reads what the log has saved since, which is of a later epoch than the replica's
+last record, and lays those puts and deletes on top.
 
-**What remains.** Such an export lacks the writes that were saved between the override and the halt. They are safe in the log,
-and are read after `accept-loss`. No replica holds both histories, and merging them in the command would be a second copy of
-the servers' rules for sets, additions, order and expiry. `halted_replicas_cant_be_exported.py` wants both in one file, and so
-still reports the bug.
+A later `set`, addition or append, or a write with an id, an order or a time to live, depends on what came before. Applying it in
+the command would be a second copy of the servers' rules. The export names those keys, and exits with 1. The writes are safe in
+the log.
 
-**Test.** `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.
+**Wrong guess.** The first fix left all later writes out, with a note. Writing that export back would have undone them.
+
+**Test.** `LaterWritesTest`, and `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.

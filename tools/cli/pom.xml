@@ -76,6 +76,12 @@
     </dependency>
     <dependency>
       <groupId>dev.tarn</groupId>
+      <artifactId>tarn-memory-log</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tarn</groupId>
       <artifactId>tarn-testing</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

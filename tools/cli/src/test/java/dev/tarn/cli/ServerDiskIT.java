@@ -294,7 +294,6 @@ class ServerDiskIT {
         CommandResult export =
                 cluster.run("export", "lossy", dir.resolve("lossy.jsonl").toString());
         assertThat(export.stdout()).as(export.stderr()).contains("Saved " + KEYS + " rows");
-        assertThat(export.stderr()).contains("as they were before the log lost records");
 
         cluster.tarn("dataset", "accept-loss", "lossy", "--confirm");
         soon().until(() -> writeKeys("lossy", 1, 1).saved());

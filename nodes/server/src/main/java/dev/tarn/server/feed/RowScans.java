@@ -105,6 +105,7 @@ final class RowScans {
         return RowPage.newBuilder()
                 .setPosition(replica.position())
                 .setLagMs(replica.lagMs())
+                .setEpoch(replica.stream().state().epoch())
                 .setBeforeLoss(
                         replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost() && !halt.refuses())
                 .setSchemas(replica.dataset().getSchemasCount());

@@ -1,11 +1,6 @@
 package dev.tarn.cli.export;
 
-import static dev.tarn.client.TarnClient.await;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.tarn.client.TarnClient;
-import dev.tarn.log.Log;
-import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.PartitionManifest;
@@ -17,18 +12,14 @@ import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Exports the rows that were pushed. They come from the log, which has a held push's too. */
 public final class BatchScan {
-    private static final long LOG_TIMEOUT_S = 60;
-
     private final TarnClient client;
     private final Dataset dataset;
     private final DatasetCodec codec;
@@ -54,40 +45,22 @@ public final class BatchScan {
         PartitionManifest manifest = push.getManifest().getPartitions(partition);
         AtomicReference<BlockTotals> totals = new AtomicReference<>(BlockTotals.NONE);
         AtomicReference<Coding> coding = new AtomicReference<>();
-        read(Topic.batch(dataset.getId(), push.getId()), partition, manifest.getEndOffset(), record -> {
-            Block block = Block.parse(record);
-            Coding known = Objects.requireNonNullElseGet(coding.get(), () -> Coding.of(block));
-            coding.set(known);
-            if (attempts.contains(block.attempt())) {
-                totals.accumulateAndGet(block.totals(), BlockTotals::plus);
-                block.forEach((key, value) -> {
-                    if (!codec.updates().isUnfinished(value, 0, value.length)) {
-                        out.add(codec, key, known.decode(value));
+        new LogRange(client.log(), Topic.batch(dataset.getId(), push.getId()), partition)
+                .read(0, manifest.getEndOffset(), record -> {
+                    Block block = Block.parse(record.value());
+                    Coding known = Objects.requireNonNullElseGet(coding.get(), () -> Coding.of(block));
+                    coding.set(known);
+                    if (attempts.contains(block.attempt())) {
+                        totals.accumulateAndGet(block.totals(), BlockTotals::plus);
+                        block.forEach((key, value) -> {
+                            if (!codec.updates().isUnfinished(value, 0, value.length)) {
+                                out.add(codec, key, known.decode(value));
+                            }
+                        });
                     }
                 });
-            }
-        });
         if (!BlockTotals.of(manifest).equals(totals.get())) {
             throw new TarnException(ErrorCode.CORRUPT, "Partition " + partition + " doesn't match the push's manifest");
-        }
-    }
-
-    private void read(Topic topic, int partition, long to, Consumer<byte[]> action) {
-        if (to == 0) {
-            return;
-        }
-        try (Log.Cursor cursor = client.log().open(topic, partition, 0, LogRecord.NO_EPOCH)) {
-            for (long next = 0; next < to; ) {
-                List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), LOG_TIMEOUT_S, SECONDS));
-                if (records.isEmpty()) {
-                    throw new TarnException(
-                            ErrorCode.UNAVAILABLE, "The log doesn't answer, or the version is no longer kept");
-                }
-                records.stream()
-                        .filter(record -> record.offset() < to)
-                        .forEach(record -> action.accept(record.value()));
-                next = records.getLast().offset() + 1;
-            }
         }
     }
 }

@@ -4,6 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.tarn.client.PartitionScan;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
@@ -31,9 +32,12 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Exports the current version from the servers. As in a batch-get, partitions may stand at different positions. */
 public final class ServerScan {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerScan.class);
     private static final int PARTITIONS_AT_ONCE = 4;
     private static final int ROUNDS = 5;
     private static final Duration PAUSE = Duration.ofSeconds(3);
@@ -53,6 +57,7 @@ public final class ServerScan {
     private final BackupGaps gaps;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
+    private final List<JsonNode> keysBehind = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
 
     /** Without the stream's ends, it takes the furthest that any replica has got. */
@@ -92,7 +97,12 @@ public final class ServerScan {
         return oversizedKeys;
     }
 
-    /** Those that came from halted replicas, and lack whatever the log has saved since it lost records. */
+    /** Those whose rows came from a halted replica, and lack a write that the log has saved since. */
+    List<JsonNode> keysBehind() {
+        return keysBehind;
+    }
+
+    /** Those that came from halted replicas, and for which the log didn't tell what it has saved since. */
     public Set<Integer> partitionsBeforeLoss() {
         return partitionsBeforeLoss;
     }
@@ -103,17 +113,32 @@ public final class ServerScan {
             Spool spool = new Spool(out.newTemporary());
             try {
                 long provenNanos = fetch(partition, spool);
-                copy(spool.file);
-                if (spool.beforeLoss) {
-                    partitionsBeforeLoss.add(partition);
-                }
-                return spool.beforeLoss ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, provenNanos);
+                LaterWrites later = spool.last.getBeforeLoss() ? laterWrites(partition, spool.last) : new LaterWrites();
+                copy(spool.file, later.replaced);
+                DatasetCodec codec = DatasetCodec.of(dataset);
+                later.rows.forEach((key, value) -> add(codec, key.toByteArray(), value));
+                later.unapplied.forEach(key -> keysBehind.add(codec.keys().toJson(key.toByteArray())));
+                return spool.last.getBeforeLoss() ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, provenNanos);
             } finally {
                 Files.delete(spool.file);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The halted replica may have the only copy, so its rows are saved even if the log can't be read. */
+    private LaterWrites laterWrites(int partition, RowPage held) {
+        if (ends != null) {
+            try {
+                return LaterWrites.read(
+                        client.log(), dataset, partition, held, ends.offsets().get(partition));
+            } catch (TarnException e) {
+                LOG.warn("Can't read partition {} of the log: {}", partition, e.getMessage());
+            }
+        }
+        partitionsBeforeLoss.add(partition);
+        return new LaterWrites();
     }
 
     private long fetch(int partition, Spool spool) {
@@ -167,11 +192,12 @@ public final class ServerScan {
         }
     }
 
-    private void copy(Path spool) throws IOException {
+    private void copy(Path spool, Set<ByteString> replaced) throws IOException {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(spool))) {
             for (RowPage page = RowPage.parseDelimitedFrom(in); page != null; page = RowPage.parseDelimitedFrom(in)) {
                 DatasetCodec codec = codecWith(page.getSchemas());
-                page.getRowsList()
+                page.getRowsList().stream()
+                        .filter(row -> !replaced.contains(row.getKey()))
                         .forEach(row -> add(
                                 codec,
                                 row.getKey().toByteArray(),
@@ -204,7 +230,7 @@ public final class ServerScan {
     private static final class Spool implements PartitionScan.Pages {
         final Path file;
         long freshAsOfNanos;
-        boolean beforeLoss;
+        RowPage last = RowPage.getDefaultInstance();
         private long askedNanos;
 
         Spool(Path file) {
@@ -220,7 +246,7 @@ public final class ServerScan {
         @Override
         public void add(RowPage page) {
             freshAsOfNanos = askedNanos - TimeUnit.MILLISECONDS.toNanos(page.getLagMs());
-            beforeLoss = page.getBeforeLoss();
+            last = page;
             write(page, StandardOpenOption.APPEND);
         }
 

@@ -1,0 +1,59 @@
+package dev.tarn.cli.export;
+
+import static dev.tarn.client.TarnClient.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads saved records of one partition. It blocks. */
+record LogRange(Log log, Topic topic, int partition) {
+    private static final long TIMEOUT_S = 60;
+
+    void read(long from, long to, Consumer<LogRecord> action) {
+        if (from >= to) {
+            return;
+        }
+        try (Log.Cursor cursor = open(from)) {
+            for (long next = from; next < to; ) {
+                List<LogRecord> records = next(cursor);
+                records.stream().filter(record -> record.offset() < to).forEach(action);
+                next = records.getLast().offset() + 1;
+            }
+        }
+    }
+
+    /** The first offset in [from, to) whose record is of a later epoch, or {@code to}. */
+    long firstAfter(int epoch, long from, long to) {
+        long low = from;
+        long high = to;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            try (Log.Cursor cursor = open(middle)) {
+                if (next(cursor).getFirst().epoch() > epoch) {
+                    high = middle;
+                } else {
+                    low = middle + 1;
+                }
+            }
+        }
+        return high;
+    }
+
+    private Log.Cursor open(long from) {
+        return log.open(topic, partition, from, LogRecord.NO_EPOCH);
+    }
+
+    private static List<LogRecord> next(Log.Cursor cursor) {
+        List<LogRecord> records = await(cursor.next().completeOnTimeout(List.of(), TIMEOUT_S, SECONDS));
+        if (records.isEmpty()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The log doesn't answer, or the version is no longer kept");
+        }
+        return records;
+    }
+}
