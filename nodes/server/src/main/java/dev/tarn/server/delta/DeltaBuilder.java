@@ -26,7 +26,13 @@ final class DeltaBuilder {
         this.pushedOrder = pushedOrder;
         this.start = start;
         head = start.toBuilder().clearChanges().build();
-        start.getChangesList().forEach(change -> changes.put(change.getColumn(), change.toBuilder()));
+        start.getChangesList()
+                .forEach(change -> changes.merge(change.getColumn(), change.toBuilder(), DeltaBuilder::after));
+    }
+
+    /** A checkpoint may have a set of format 1 apart from its column's other changes. */
+    private static FieldChange.Builder after(FieldChange.Builder earlier, FieldChange.Builder later) {
+        return later.hasSet() || !earlier.hasSet() ? later : later.setSet(earlier.getSet());
     }
 
     Delta start() {
@@ -53,6 +59,7 @@ final class DeltaBuilder {
         }
         Delta.Builder next = write.getHidesBase() ? Deltas.emptied(row).setHidesBase(true) : row.toBuilder();
         next.setOffset(write.getOffset());
+        next.setBaseExpires(row.getBaseExpires() || write.getBaseExpires());
         if (write.hasRow()) {
             next.setRow(write.getRow());
         }

@@ -8,6 +8,7 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.OrderColumn;
@@ -72,7 +73,7 @@ final class DeltaDraft {
     }
 
     void add(StreamEntry entry) {
-        StoredWrite write = StoredWrites.write(entry);
+        StoredWrite write = forThisVersion(StoredWrites.write(entry));
         if (write.hasEventMs() && write.getEventMs() < layers.beneath().eventsFromMs()) {
             return;
         }
@@ -93,12 +94,49 @@ final class DeltaDraft {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    private StoredWrite forThisVersion(StoredWrite write) {
+        Delta delta = withLastingNames(write.getDelta());
+        if (delta.hasExpiresAtMs() && delta.getOffset() < layers.beneath().copiedBelow()) {
+            delta = delta.toBuilder().setBaseExpires(true).build();
+        }
+        return delta == write.getDelta()
+                ? write
+                : write.toBuilder().setDelta(delta).build();
+    }
+
+    /** The upgrade from format 1 has no schemas, and files a set under the name that it was written with. */
+    private Delta withLastingNames(Delta delta) {
+        Delta.Builder renamed = null;
+        for (int i = 0; i < delta.getChangesCount(); i++) {
+            FieldValue set = delta.getChanges(i).getSet();
+            if (set.getSchemaId() > 1 && isKnown(set.getSchemaId())) {
+                String column = column(set);
+                if (!column.equals(delta.getChanges(i).getColumn())) {
+                    renamed = renamed == null ? delta.toBuilder() : renamed;
+                    renamed.getChangesBuilder(i).setColumn(column);
+                }
+            }
+        }
+        return renamed == null ? delta : renamed.build();
+    }
+
+    private String column(FieldValue set) {
+        try {
+            return rules.codec().updates().column(set.getSchemaId(), set.getName());
+        } catch (TarnException _) {
+            // A schema of format 1 that no longer parses fails reads of this key, and must not stop the others.
+            return set.getName();
+        }
+    }
+
     private Delta before(byte[] key) {
         StreamEntry entry = reader.find(key);
         if (entry == null) {
             return Delta.newBuilder().setOffset(-1).build();
         }
-        Delta.Builder delta = reader.delta(entry).toBuilder();
+        Delta found = reader.delta(entry);
+        Delta.Builder delta = (entry.offset() < 0 ? withLastingNames(found) : found).toBuilder();
         if (entry.kind() != Kind.DELTA && delta.hasRow()) {
             if (rules.order() != null) {
                 orderOf(unpacked(delta.getRow())).ifPresent(delta::setOrder);

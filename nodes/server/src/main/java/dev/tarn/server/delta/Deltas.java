@@ -24,7 +24,7 @@ final class Deltas {
 
     /** What was streamed goes, with its order. A put or a delete still hides the pushed row, and a delete's order stays. */
     static Delta expired(Delta delta) {
-        Delta.Builder rest = emptied(delta).clearOrder();
+        Delta.Builder rest = emptied(delta).clearOrder().setHidesBase(delta.getHidesBase() || delta.getBaseExpires());
         return (delta.hasDeletedOrder() ? rest.setOrder(delta.getDeletedOrder()) : rest).build();
     }
 

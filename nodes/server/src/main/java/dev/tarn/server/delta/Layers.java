@@ -1,7 +1,9 @@
 package dev.tarn.server.delta;
 
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Source;
@@ -20,8 +22,21 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      *
      * @param base null for a version without a push
      * @param eventsFromMs an add or an append of an earlier event is in the base already
+     * @param copiedBelow the base may have copies of the writes below this offset, as a checkpoint of format 1 has
      */
-    public record Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
+    public record Beneath(
+            @Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs, long copiedBelow) {
+        public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
+            this(base, checkpoint, cut, eventsFromMs, 0);
+        }
+
+        /** For a push that lies over no other. */
+        public static Beneath of(Push push, int partition, Base base, long cut) {
+            long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
+            long copiedBelow = push.hasCheckpointOf() ? States.minPosition(push).get(partition) : 0;
+            return new Beneath(base, null, cut, eventsFromMs, copiedBelow);
+        }
+
         public static Beneath of(@Nullable Base base, long cut) {
             return new Beneath(base, null, cut, Long.MIN_VALUE);
         }

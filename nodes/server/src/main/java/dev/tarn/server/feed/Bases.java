@@ -101,12 +101,13 @@ final class Bases {
     }
 
     private Optional<Beneath> beneath(Push push, Base base, long cut) {
-        long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         if (!push.hasOver()) {
-            return Optional.of(new Beneath(base, null, cut, eventsFromMs));
+            return Optional.of(Beneath.of(push, replica.id().partition(), base, cut));
         }
+        long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         Checkpoint checkpoint = new Checkpoint(base, push.getId());
-        return beneath(push.getOver(), cut).map(pushed -> new Beneath(pushed.base(), checkpoint, cut, eventsFromMs));
+        return beneath(push.getOver(), cut)
+                .map(pushed -> new Beneath(pushed.base(), checkpoint, cut, eventsFromMs, pushed.copiedBelow()));
     }
 
     /** The kept versions whose bases are whole here, and whose deltas are ready. */

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.KeyHash;
@@ -59,20 +59,19 @@ class UpgradedRowsTest {
     }
 
     @Test
-    @KnownBug(value = "W20", failsWith = "the expired key")
     void aValueThatHadExpiredStaysExpired() {
         Dataset flags = disk.savedState().getDatasetsOrThrow("flags");
         Version checkpoint = States.currentVersion(flags);
 
         try (Base base = Base.open(disk.baseDir(new ReplicaId(flags.getId(), 0), checkpoint.getPushId()))) {
-            assertThat(read(flags, Beneath.of(base, checkpoint.getCut(0)), List.of()))
+            Push push = States.push(flags, checkpoint.getPushId()).orElseThrow();
+            assertThat(read(flags, Beneath.of(push, 0, base, checkpoint.getCut(0)), List.of()))
                     .as("the expired key")
                     .isEqualTo("absent");
         }
     }
 
     @Test
-    @KnownBug(value = "W21", failsWith = "100 and 1")
     void anAdditionToARenamedFieldBuildsOnItsLastValue() {
         Dataset renamed = disk.savedState().getDatasetsOrThrow("renamed");
         StreamRecord.Builder add = StreamRecord.newBuilder()
