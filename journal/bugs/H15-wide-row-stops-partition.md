@@ -1,13 +1,17 @@
-# H15: one very wide row stops its partition, or fails each checkpoint
+# H15: one very wide row stopped its partition, or failed each checkpoint
 
-**Found by** a tester, a model: report stress.md, and report more.md.
+**Found by** a tester, a model: reports stress.md and more.md.
 
-**How it showed.** Four sets of 25,000 fields each, of 510 bytes, stopped the partition on every replica. After a restart it
-answered no reads. With two such sets every checkpoint failed, so the stream was never trimmed.
+**How it showed.** Four sets of 25,000 fields each, of 510 bytes, stopped the partition on every replica. With two such sets every
+checkpoint failed.
 
-**Cause, as reported.** `DeltaDraft.setApart` and `CheckpointRows.renumber` leave each small part inline, whatever their sum.
-So a delta can pass a stream entry's 48 MiB, and a base entry's 16 MiB.
+**Cause.** Each small part stayed in its delta, whatever their sum. So a delta could pass a stream entry's 48 MiB, and a base
+entry's 16 MiB.
 
-**Open.** No fix has been tried.
+**Fix.** A delta keeps at most 1 MiB of them, and the rest lie apart (`InlineRoom`). A partition that had stopped folds its deltas
+again at the upgrade.
 
-**Test.** `GrownRowsTest.aVeryWideRowDoesNotStopItsPartition` and `aVeryWideRowFitsInACheckpoint` are expected to fail.
+**Cost.** A read of such a row takes a look-up for each part. A delta still has some 50 bytes and two names for each field, so
+several hundred thousand changed fields of one key would again be too many.
+
+**Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. The script has not been run again.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `QuotasTest`, which failed before the fix. RESULT(H38)
+**Test.** `QuotasTest`, which failed before the fix. `quota_debt_outlives_quota.py` no longer shows it.

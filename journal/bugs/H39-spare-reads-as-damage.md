@@ -11,4 +11,5 @@ buffer when the blocks came.
 
 **Cost.** None.
 
-**Test.** A case in `BaseTest`, which failed before the fix. It covers the buffered reader alone. RESULT(H39)
+**Test.** A case in `BaseTest`, which failed before the fix. It covers the buffered reader alone. The script has not been run
+again.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `CheckpointerTest`, which failed before the fix. RESULT(H40)
+**Test.** `CheckpointerTest`, which failed before the fix. `early_checkpoint.py` no longer shows it.

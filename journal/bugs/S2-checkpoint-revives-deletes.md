@@ -19,4 +19,5 @@ since its cut, so two sound ones differ. A fault of memory in the one writer the
 
 **Cost.** None. Deletes that a checkpoint has dropped are gone once the log is trimmed, and must be sent again.
 
-**Test.** `CheckpointDamageTest`, both of whose cases failed before the fix. The two further gaps have no test. RESULT(S2)
+**Test.** `CheckpointDamageTest`, both of whose cases failed before the fix. The two further gaps have no test.
+`checkpoint_revives_deleted_keys.py` no longer shows it.

@@ -20,5 +20,5 @@ replicas wait for the controllers.
 **Cost.** 16 bytes in each chunk of a dataset with a time to live, in a form that 0.2.0 passes over. In a log from before the fix,
 a replica that starts at a trim mark may let an update renew a value that expired between that mark and the next heartbeat.
 
-**Test.** Two cases in `MergedRowsTest`. The one with the wrong clock failed before the fix, and the other guards old logs.
-RESULT(S22)
+**Test.** Two cases in `MergedRowsTest`. The one with the wrong clock failed before the fix, and the other guards old logs. The
+copy of the script no longer shows it.

@@ -18,4 +18,5 @@ would break schemas that Avro allows.
 **Cost.** Sets aren't compacted while writers of two schemas take turns in a partition, nor across a change of its leader. They go
 with the trim. Sets that 0.2.0 has compacted may leave replicas with different first schemas, until the next checkpoint.
 
-**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. RESULT(W10)
+**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. `set_changes_unnamed_field.py` no
+longer shows it.

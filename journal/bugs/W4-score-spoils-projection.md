@@ -11,4 +11,5 @@ score needs the vector, and a projection the whole record.
 
 **Cost.** None.
 
-**Test.** A case in `LargeRecordViewTest`, which failed before the fix. RESULT(W4)
+**Test.** A case in `LargeRecordViewTest`, which failed before the fix. Both `score_spoils_projection.py` scripts no longer show
+it.

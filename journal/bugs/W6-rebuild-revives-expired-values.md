@@ -16,4 +16,4 @@ replica sees the records from the cut on.
 **Cost.** One more chunk is read for each checkpoint. One of 0.2.0 stays as it is until the next replaces it.
 
 **Test.** A case in `MergedRowsTest`, which failed before the fix. `MergeReplayTest` in the simulation wipes all replicas past a
-trim, and compares with a plain replay. RESULT(W6)
+trim, and compares with a plain replay. `rebuild_revives_expired_values.py` no longer shows it.

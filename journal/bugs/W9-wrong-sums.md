@@ -20,4 +20,5 @@ when 1 is taken off. Looking the row up at each first addition needs the schema 
 at the upgrade. Until all have, replicas can differ in a float's last digits. A checkpoint of 0.2.0 keeps the rounding that it
 has.
 
-**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. RESULT(W9)
+**Test.** Two cases in `MergedRowsTest`, and `MergeReplayTest`, which failed before the fix. `two_schemas_spoil_a_sum.py` and
+`sums_skip_the_row.py` no longer show it.
