@@ -81,6 +81,23 @@ class OldDiskIT extends ThreeNodes {
         assertNothingLost(0);
     }
 
+    /** The lagging node was gone before the snapshot, so it is no witness, and there are no servers to ask. */
+    @Test
+    void anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync() throws Exception {
+        cluster.kill(2);
+        cluster.awaitInSync(Writer.TOPIC, 2);
+        writer.awaitProgress();
+        cluster.backUpWhileRunning(0);
+        writer.awaitProgress();
+        cluster.kill(0, 1);
+        cluster.restoreSnapshot(0);
+        cluster.start(0, 2);
+        awaitOutput(0, "last saved on this disk and on [log1] alone");
+        cluster.start(1);
+        awaitWhole();
+        assertNothingLost(0);
+    }
+
     private void snapshotWhileRunning(int node) throws Exception {
         cluster.backUpWhileRunning(node);
         awaitWhole();

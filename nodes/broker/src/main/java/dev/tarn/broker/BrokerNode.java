@@ -111,6 +111,7 @@ public final class BrokerNode implements RunningNode {
         supervisor = new Supervisor(roster::lineup, node, transport, this::kafka);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
+        Supplier<List<Server>> servers = () -> Testimony.servers(cluster, state.get());
         parts = new NodeParts(
                 layout,
                 node,
@@ -121,7 +122,8 @@ public final class BrokerNode implements RunningNode {
                 peers,
                 health,
                 new Syncer(syncs),
-                () -> Testimony.gather(layout, cluster.nodes(Role.SERVER), transport));
+                new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
+                () -> Testimony.gather(layout, servers.get(), transport));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,
@@ -316,6 +318,7 @@ public final class BrokerNode implements RunningNode {
                 parts.dir().override();
             } else if (running != null) {
                 running.giveUpRefusals();
+                parts.notes().waive();
             }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -383,6 +386,7 @@ public final class BrokerNode implements RunningNode {
         starter.interrupt();
         Uninterruptibles.joinUninterruptibly(starter, STOP_TIMEOUT);
         runner().ifPresent(KafkaRunner::close);
+        parts.notes().close();
         ticker.close();
         timekeeper.close();
         server.close();

@@ -89,6 +89,14 @@ final class Disk {
         return stamp.setPhase(DiskPhase.DISK_LOST).setCause(cause);
     }
 
+    /** Notes the metadata that the disk has. */
+    static DiskStamp.Builder holding(DiskStamp.Builder stamp, Placement known) {
+        return stamp.setMetadataEnd(known.image().offset() + 1)
+                .setMetadataEpoch(known.image().highestOffsetAndEpoch().epoch())
+                .clearOtherHolders()
+                .addAllOtherHolders(known.otherHolders());
+    }
+
     DiskStamp stamp() {
         return stamp;
     }
@@ -140,6 +148,7 @@ final class Disk {
                 .setWitnessed(witness(caller, tick))
                 .setTick(current.getTick())
                 .setMetadataEpoch(current.getMetadataEpoch())
+                .setMetadataEnd(current.getMetadataEnd())
                 .setDirectoryId(current.getDirectoryId())
                 .putAllFounders(current.getFoundersMap());
     }

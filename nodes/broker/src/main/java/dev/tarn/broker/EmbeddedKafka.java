@@ -96,8 +96,8 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     /** Returns once the broker has registered and serves. */
-    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules, Syncer syncer) {
-        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules, syncer);
+    void startBroker(OptionalLong wholeSince, GuardedBroker.Rules rules, Syncer syncer, Notes notes) {
+        GuardedBroker started = new GuardedBroker(shared, wholeSince, rules, syncer, notes);
         broker = started;
         started.startup();
     }

@@ -1,13 +1,17 @@
 package dev.tarn.broker;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.BrokerSet;
 import dev.tarn.proto.DiskInventory;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
 import dev.tarn.proto.VoterList;
+import dev.tarn.proto.LogNote;
+import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -118,7 +123,7 @@ final class Guard {
                     return keep(Trust.PROVEN);
                 }
                 case Verdict.Doubt(List<String> absent) -> {
-                    Optional<String> objection = askServers();
+                    Optional<String> objection = askServers().or(() -> awaitedHolders(absent, reports));
                     if (objection.isEmpty()) {
                         skipEpochs(reports);
                         return keep(Trust.PRESUMED);
@@ -163,13 +168,41 @@ final class Guard {
         return disk.stamp().getPhase() == DiskPhase.DISK_JOINED ? trust : Trust.NONE;
     }
 
+    /** Once the quorum has gone on without a disk, that disk stands aside. So any reason to wait must be found before. */
+    private Optional<String> awaitedHolders(List<String> absent, Map<NodeConfig, DiskReport> reports) {
+        LogNote own = Notes.of(disk.stamp().getMetadataEpoch(), disk.stamp().getMetadataEnd());
+        if (LogNotes.ORDER.compare(own, latestMetadata(reports)) >= 0) {
+            for (BrokerSet others : disk.stamp().getOtherHoldersList()) {
+                List<NodeConfig> holders =
+                        node.peers().among(others.getIdsList().stream().mapToInt(id -> id));
+                if (holders.stream().map(NodeConfig::name).anyMatch(absent::contains)
+                        && holders.stream().noneMatch(reports::containsKey)) {
+                    return Optional.of(
+                            "a partition last saved on this disk and on " + Lists.transform(holders, NodeConfig::name)
+                                    + " alone, and only they can show that this one has lost nothing");
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private LogNote latestMetadata(Map<NodeConfig, DiskReport> reports) {
+        return reports.values().stream()
+                .filter(Judge::remembers)
+                .map(report -> Notes.of(report.getMetadataEpoch(), report.getMetadataEnd()))
+                .reduce(
+                        Notes.of(disk.stamp().getMetadataEpoch(), disk.stamp().getMetadataEnd()),
+                        BinaryOperator.maxBy(LogNotes.ORDER));
+    }
+
     private Optional<String> askServers() {
         Testimony testimony = node.servers().get();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
-        node.peers().askForEnds().values().stream()
+        Map<NodeConfig, DiskReport> reports = node.peers().askForEnds();
+        reports.values().stream()
                 .filter(Judge::remembers)
                 .forEach(report -> report.getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max)));
-        return testimony.objection(node.self().region(), ends);
+        return testimony.objection(node.self().region(), ends).or(() -> testimony.objection(latestMetadata(reports)));
     }
 
     private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
@@ -195,6 +228,7 @@ final class Guard {
         return stamp.setTick(Math.max(stamp.getTick(), System.currentTimeMillis()))
                 .clearCause()
                 .clearIdentityChecksum()
+                .clearOtherHolders()
                 .clearMetadataEnd()
                 .clearMetadataEpoch();
     }

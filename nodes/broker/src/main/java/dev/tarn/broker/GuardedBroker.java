@@ -53,17 +53,19 @@ final class GuardedBroker extends BrokerServer {
     private final OptionalLong wholeSince;
     private final Rules rules;
     private final Syncer syncer;
+    private final Notes notes;
     private volatile @Nullable ReplicaManager replication;
 
     /**
      * @param wholeSince the broker epoch since which the disk has lost nothing. Without one, Kafka stops counting on the
      *     broker's copies until they have caught up
      */
-    GuardedBroker(SharedServer shared, OptionalLong wholeSince, Rules rules, Syncer syncer) {
+    GuardedBroker(SharedServer shared, OptionalLong wholeSince, Rules rules, Syncer syncer, Notes notes) {
         super(shared);
         this.wholeSince = wholeSince;
         this.rules = rules;
         this.syncer = syncer;
+        this.notes = notes;
     }
 
     @Override
@@ -91,7 +93,7 @@ final class GuardedBroker extends BrokerServer {
             synchronized (syncer) {
                 if (replication == null) {
                     super.replicaManager().removeMetrics();
-                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules);
+                    replication = new SyncedReplication(this, super.replicaManager(), syncer, rules, notes);
                 }
             }
         }

@@ -1,9 +1,14 @@
 package dev.tarn.broker;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.stream.Collectors;
 import kafka.cluster.DelayedOperations;
 import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
@@ -13,8 +18,10 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.metadata.KRaftMetadataCache;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.partition.AlterPartitionListener;
 import org.apache.kafka.server.partition.AssignmentState;
@@ -24,22 +31,37 @@ import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogReadInfo;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.jdk.javaapi.OptionConverters;
 
 /**
- * One of Tarn's partitions, which saves only while its copies in sync are in a majority of regions. Kafka counts copies,
+ * One of Tarn's partitions, which saves only while its copies in sync are in a majority of regions, and
+ * without any region only under a {@link Notes note}. Kafka counts copies,
  * up to a number that any program can change. {@code SavingIT} fails if a new Kafka goes round this.
  */
-final class GuardedPartition extends Partition {
-    private record Judged(PartitionState inSync, AssignmentState copies, boolean enough) {}
+final class GuardedPartition extends Partition implements Notes.Waiter {
+    /** @param settled the regions with a copy, less the copies that a move is still adding */
+    private record Spread(
+            PartitionState state, AssignmentState copies, Set<String> inSync, Set<String> settled, boolean hasUnknown) {
+        boolean isMajority() {
+            return inSync.size() > Math.max(settled.size(), hasUnknown ? 2 : 1) / 2;
+        }
 
+        boolean isAll() {
+            return !hasUnknown && inSync.containsAll(settled);
+        }
+    }
+
+    private final Uuid id;
+    private final Time clock;
+    private final Notes notes;
     private final KRaftMetadataCache metadata;
-    private volatile @Nullable Judged last;
+    private volatile @Nullable Spread last;
 
-    GuardedPartition(TopicPartition partition, Uuid topicId, Time time, ReplicaManager manager) {
+    GuardedPartition(TopicPartition partition, Uuid topicId, Time time, ReplicaManager manager, Notes notes) {
         super(
                 partition,
                 manager.config().replicaLagTimeMaxMs(),
@@ -58,6 +80,9 @@ final class GuardedPartition extends Partition {
                 manager.logManager(),
                 manager.alterPartitionManager(),
                 Option.apply(topicId));
+        id = topicId;
+        clock = time;
+        this.notes = notes;
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
 
@@ -66,45 +91,69 @@ final class GuardedPartition extends Partition {
         return Partition.class.getName();
     }
 
-    /**
-     * @param settled the brokers with a copy, less those that a move is still adding
-     * @param regionOf empty for a broker that is no longer registered, which may have been in another region
-     */
-    static boolean spansMajority(
-            Collection<Integer> inSync, Collection<Integer> settled, IntFunction<Optional<String>> regionOf) {
-        long regions = regions(settled, regionOf);
-        boolean unknown = settled.stream().anyMatch(id -> regionOf.apply(id).isEmpty());
-        return regions(inSync, regionOf) > Math.max(regions, unknown ? 2 : 1) / 2;
-    }
-
-    private static long regions(Collection<Integer> brokers, IntFunction<Optional<String>> regionOf) {
-        return brokers.stream()
-                .flatMap(id -> regionOf.apply(id).stream())
-                .distinct()
-                .count();
-    }
-
     /** Kafka asks this before it takes any record for saved. */
     @Override
     public boolean isUnderMinIsr() {
-        return super.isUnderMinIsr() || lacksRegions();
+        if (super.isUnderMinIsr() || !isLeader()) {
+            return isLeader();
+        }
+        Spread spread = spread();
+        return !spread.isMajority() || (!spread.isAll() && !notes.cover(this, this::isKnownTo));
     }
 
-    private boolean lacksRegions() {
-        if (!isLeader()) {
-            return false;
+    private boolean isKnownTo(MetadataImage image) {
+        PartitionRegistration known = image.topics().getPartition(id, partitionId());
+        return known != null && known.partitionEpoch >= getPartitionEpoch();
+    }
+
+    @Override
+    public Set<String> regionsInSync() {
+        return isLeader() ? spread().inSync() : Set.of();
+    }
+
+    /** Kafka would look again only at the next append or change. */
+    @Override
+    public void trySaving() {
+        try {
+            Field lock = Partition.class.getDeclaredField("leaderIsrUpdateLock");
+            Method advance = Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class);
+            lock.setAccessible(true);
+            advance.setAccessible(true);
+            Lock reading = ((ReadWriteLock) lock.get(this)).readLock();
+            reading.lock();
+            try {
+                if (leaderLogIfLocal().isDefined()) {
+                    advance.invoke(this, leaderLogIfLocal().get(), clock.milliseconds());
+                }
+            } finally {
+                reading.unlock();
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(
+                    "Can't have Kafka look again at what " + topicPartition() + " has saved", e);
         }
+        tryCompleteDelayedRequests();
+    }
+
+    private Spread spread() {
         PartitionState inSync = partitionState();
         AssignmentState copies = assignmentState();
-        Judged judged = last;
-        if (judged == null || judged.inSync() != inSync || judged.copies() != copies) {
+        Spread spread = last;
+        if (spread == null || spread.state() != inSync || spread.copies() != copies) {
             List<Integer> settled = copies.replicas().stream()
-                    .filter(id -> !copies.isAddingReplica(id))
+                    .filter(broker -> !copies.isAddingReplica(broker))
                     .toList();
-            judged = new Judged(inSync, copies, spansMajority(inSync.isr(), settled, this::regionOf));
-            last = judged;
+            // A broker that is no longer registered may have been in another region.
+            boolean unknown =
+                    settled.stream().anyMatch(broker -> regionOf(broker).isEmpty());
+            spread = new Spread(inSync, copies, regions(inSync.isr()), regions(settled), unknown);
+            last = spread;
         }
-        return !judged.enough();
+        return spread;
+    }
+
+    private Set<String> regions(Collection<Integer> brokers) {
+        return brokers.stream().flatMap(broker -> regionOf(broker).stream()).collect(Collectors.toSet());
     }
 
     private Optional<String> regionOf(int broker) {
@@ -120,7 +169,7 @@ final class GuardedPartition extends Partition {
             RequestLocal local,
             VerificationGuard verification,
             short transactionVersion) {
-        if (lacksRegions()) {
+        if (isLeader() && !spread().isMajority()) {
             throw new NotEnoughReplicasException("Too few regions have a copy of " + topicPartition() + " in sync");
         }
         return super.appendRecordsToLeader(records, origin, acks, local, verification, transactionVersion);

@@ -24,6 +24,7 @@ final class Health {
     private final Queue<Map.Entry<TopicPartition, String>> repaired = EvictingQueue.create(REPAIRS_SHOWN);
     private long repairs;
     private String waiting = "";
+    private String stalled = "";
     private String logged = "";
 
     Health(String node) {
@@ -40,6 +41,14 @@ final class Health {
             LOG.warn("{} is waiting: {}", node, reason);
             logged = reason;
         }
+    }
+
+    /** Why a node that runs holds saves back, or nothing. */
+    synchronized void stalled(String reason) {
+        if (!reason.isEmpty() && !reason.equals(stalled)) {
+            LOG.warn("{} is waiting: {}", node, reason);
+        }
+        stalled = reason;
     }
 
     synchronized void goingOn() {
@@ -79,7 +88,7 @@ final class Health {
     }
 
     synchronized DiskHealth.Builder report() {
-        DiskHealth.Builder report = DiskHealth.newBuilder().setWaiting(waiting);
+        DiskHealth.Builder report = DiskHealth.newBuilder().setWaiting(waiting.isEmpty() ? stalled : waiting);
         damaged.forEach((partition, what) -> report.putDamaged(partition.toString(), what));
         repaired.forEach(repair -> report.putRepaired(repair.getKey().toString(), repair.getValue()));
         return report;

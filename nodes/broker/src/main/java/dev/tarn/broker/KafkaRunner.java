@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /**
  * Takes Kafka through one start on a disk that the {@link Guard} has admitted.
@@ -92,7 +91,8 @@ final class KafkaRunner implements AutoCloseable {
         kafka.startBroker(
                 trust != Guard.Trust.NONE ? OptionalLong.of(placement().brokerEpoch()) : OptionalLong.empty(),
                 refusals,
-                node.syncer());
+                node.syncer(),
+                node.notes());
         stage = Stage.SERVING;
         if (!overridden) {
             node.files().deleteStrays(placement()::hasTopic);
@@ -157,9 +157,8 @@ final class KafkaRunner implements AutoCloseable {
     /** Notes what the disk holds now, and so must hold at its next start. */
     DiskStamp.Builder takeStock(DiskStamp.Builder stamp) {
         if (stage != Stage.CATCHING_UP) {
-            OffsetAndEpoch last = placement().image().highestOffsetAndEpoch();
-            stamp.setMetadataEnd(last.offset() + 1).setMetadataEpoch(last.epoch());
             stamp.setVotes(kafka.votes() || node.peers().roster().wanted().contains(node.self()));
+            Disk.holding(stamp, placement());
         }
         kafka.logs().ifPresent(logs -> {
             Inventory inventory = node.disk().inventory().updated(logs, trims::approved);

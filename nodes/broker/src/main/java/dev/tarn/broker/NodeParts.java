@@ -15,4 +15,5 @@ record NodeParts(
         Peers peers,
         Health health,
         Syncer syncer,
+        Notes notes,
         Supplier<Testimony> servers) {}

@@ -108,8 +108,9 @@ record Placement(MetadataImage image, int brokerId) {
         return Optional.ofNullable(image.cluster().broker(brokerId));
     }
 
-    BrokerMetadata.Builder describe() {
-        List<BrokerSet> otherHolders = copies().filter(this::isHolder)
+    /** For each partition that counts on the broker to have every saved record, the others that do. */
+    List<BrokerSet> otherHolders() {
+        return copies().filter(this::isHolder)
                 .map(copy -> BrokerSet.newBuilder()
                         .addAllIds(copy.holders()
                                 .filter(holder -> holder != brokerId)
@@ -119,10 +120,13 @@ record Placement(MetadataImage image, int brokerId) {
                         .build())
                 .distinct()
                 .toList();
+    }
+
+    BrokerMetadata.Builder describe() {
         return BrokerMetadata.newBuilder()
                 .setBrokerEpoch(brokerEpoch())
                 .setOffset(image.offset())
                 .addAllHolders(holders(image))
-                .addAllOtherHolders(otherHolders);
+                .addAllOtherHolders(otherHolders());
     }
 }

@@ -54,10 +54,12 @@ import scala.runtime.BoxedUnit;
 final class SyncedReplication extends ReplicaManager {
     private final Syncer syncer;
     private final GuardedBroker.Rules rules;
+    private final Notes notes;
     private final Time time;
 
     /** Takes over the parts of the stock one, which has not been started. */
-    SyncedReplication(BrokerServer broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules) {
+    SyncedReplication(
+            BrokerServer broker, ReplicaManager stock, Syncer syncer, GuardedBroker.Rules rules, Notes notes) {
         super(
                 broker.config(),
                 broker.metrics(),
@@ -82,6 +84,7 @@ final class SyncedReplication extends ReplicaManager {
                 stock.defaultActionQueue());
         this.syncer = syncer;
         this.rules = rules;
+        this.notes = notes;
         time = broker.time();
     }
 
@@ -130,7 +133,7 @@ final class SyncedReplication extends ReplicaManager {
         if (!KafkaFiles.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this);
+        Partition partition = new GuardedPartition(name, topicId, time, this, notes);
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }

@@ -8,6 +8,7 @@ import dev.tarn.broker.copy.CopyWriter;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Tail;
 import dev.tarn.proto.CopyPart;
+import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves the ends of a starting node's copies. The stamp is a moment older than the last append, so it can't show that
@@ -46,10 +48,11 @@ final class Tails {
         this.repairs = repairs;
     }
 
-    /** Returns false if it goes on without another holder of some partition, on the servers' word or an operator's. */
+    /** Returns false if it goes on without another holder of some partition: on an operator's word, or on the servers'
+     * if those holders' disks are lost. */
     boolean prove() throws IOException, InterruptedException {
         while (true) {
-            compareAll();
+            Map<NodeConfig, DiskReport> reports = compareAll();
             List<Copy> left = unproven();
             if (left.isEmpty()) {
                 return true;
@@ -57,11 +60,12 @@ final class Tails {
             if (node.dir().isOverridden()) {
                 return false;
             }
-            boolean early = node.health().upMs() < Judge.GRACE_MS;
-            Optional<String> objection = early
-                    ? Optional.of(
-                            "they may hold a later part of " + left.getFirst().partition())
-                    : askServers(left);
+            Optional<Copy> awaited = left.stream()
+                    .filter(copy ->
+                            !otherHolders(copy).stream().allMatch(holder -> hasLostItsDisk(reports.get(holder))))
+                    .findFirst();
+            Optional<String> objection = awaited.map(copy -> "they may hold a later part of " + copy.partition())
+                    .or(() -> askServers(left));
             if (objection.isEmpty()) {
                 return false;
             }
@@ -71,8 +75,12 @@ final class Tails {
                     .distinct()
                     .toList();
             node.health().waiting("it needs " + needed + ": " + objection.get());
-            Thread.sleep(early ? Guard.POLL : POLL_SERVERS);
+            Thread.sleep(awaited.isPresent() ? Guard.POLL : POLL_SERVERS);
         }
+    }
+
+    private static boolean hasLostItsDisk(@Nullable DiskReport report) {
+        return report != null && (!Judge.remembers(report) || report.getPhase() == DiskPhase.DISK_REPLACED);
     }
 
     private List<Copy> unproven() {
@@ -98,10 +106,10 @@ final class Tails {
         return node.servers().get().objection(node.self().region(), ends);
     }
 
-    private void compareAll() throws IOException, InterruptedException {
+    private Map<NodeConfig, DiskReport> compareAll() throws IOException, InterruptedException {
         List<Copy> copies = unproven();
         if (copies.isEmpty()) {
-            return;
+            return Map.of();
         }
         Map<NodeConfig, DiskReport> reports = node.peers().askForEnds();
         List<Callable<Boolean>> jobs = new ArrayList<>();
@@ -116,6 +124,7 @@ final class Tails {
         } catch (ExecutionException failure) {
             throw new IOException("Can't take the end of a copy from another", failure.getCause());
         }
+        return reports;
     }
 
     /** Whether some other holder is at hand, and this copy now has all that each of those has. */

@@ -3,11 +3,16 @@ package dev.tarn.broker;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
-import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.LogNotes;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,22 +25,34 @@ import org.apache.kafka.common.TopicPartition;
  * How far the servers have read the log. They read only saved records, so they are witnesses against disks that were
  * rolled back. The control log grows every second, so it dates even a disk that lacks the newest topics.
  */
-record Testimony(KafkaLayout layout, List<NodeConfig> servers, Map<NodeConfig, ServerReport> reports) {
+record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerReport> reports) {
     private static final long TIMEOUT_MS = 2000;
 
-    static Testimony gather(KafkaLayout layout, List<NodeConfig> servers, Transport transport) {
+    /** Those of the cluster file count only until the control state is known. */
+    static List<Server> servers(ClusterConfig cluster, ClusterState state) {
+        if (state.getNextOffset() > 0) {
+            return List.copyOf(state.getServersMap().values());
+        }
+        return cluster.nodes(Role.SERVER).stream()
+                .map(node -> Server.newBuilder()
+                        .setName(node.name())
+                        .setRegion(node.region())
+                        .setAddress(node.address())
+                        .build())
+                .toList();
+    }
+
+    static Testimony gather(KafkaLayout layout, List<Server> servers, Transport transport) {
         Call call = Call.newBuilder()
                 .setDescribeServer(Nothing.getDefaultInstance())
                 .build();
-        Map<NodeConfig, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
-        servers.forEach(server -> replies.put(server, transport.call(server.address(), call, TIMEOUT_MS)));
-        Map<NodeConfig, ServerReport> reports = new LinkedHashMap<>();
+        Map<Server, CompletableFuture<Reply>> replies = new LinkedHashMap<>();
+        servers.forEach(server -> replies.put(server, transport.call(server.getAddress(), call, TIMEOUT_MS)));
+        Map<Server, ServerReport> reports = new LinkedHashMap<>();
         replies.forEach((server, reply) -> {
-            ServerReport report =
-                    reply.exceptionally(_ -> Reply.getDefaultInstance()).join().getServerReport();
-            // An empty disk is no witness.
-            if (report.getControlOffset() > 0) {
-                reports.put(server, report);
+            Reply answer = reply.exceptionally(_ -> Reply.getDefaultInstance()).join();
+            if (answer.hasServerReport()) {
+                reports.put(server, answer.getServerReport());
             }
         });
         return new Testimony(layout, servers, reports);
@@ -52,18 +69,36 @@ record Testimony(KafkaLayout layout, List<NodeConfig> servers, Map<NodeConfig, S
             for (var read : positions(witness.getValue()).entrySet()) {
                 // A server may still have a replica of a dataset that was deleted.
                 if (ends.getOrDefault(read.getKey(), Long.MAX_VALUE) < read.getValue()) {
-                    return Optional.of(witness.getKey().name() + " has read saved records of " + read.getKey()
+                    return Optional.of(witness.getKey().getName() + " has read saved records of " + read.getKey()
                             + " that no disk at hand holds");
                 }
             }
         }
-        List<NodeConfig> local = servers.stream()
-                .filter(server -> server.region().equals(region))
+        List<Server> local = servers.stream()
+                .filter(server -> server.getRegion().equals(region))
                 .toList();
-        long heard = local.stream().filter(reports::containsKey).count();
-        return local.isEmpty() || heard > local.size() / 2
+        List<Server> up = local.stream().filter(reports::containsKey).toList();
+        if (!local.isEmpty() && up.size() <= local.size() / 2) {
+            return Optional.of("too few servers of " + region + " are up to show that this disk isn't old");
+        }
+        // An empty disk is no witness.
+        long remember = up.stream()
+                .map(reports::get)
+                .filter(report -> report.getControlOffset() > 0)
+                .count();
+        return local.isEmpty() || remember > local.size() / 2
                 ? Optional.empty()
-                : Optional.of("too few servers of " + region + " are up to show that this disk isn't old");
+                : Optional.of("the servers of " + region
+                        + " have lost their disks, so nothing shows that this disk isn't old");
+    }
+
+    /** @param atHand the furthest that the metadata on any disk at hand reaches */
+    Optional<String> objection(LogNote atHand) {
+        return reports.entrySet().stream()
+                .filter(witness -> LogNotes.ORDER.compare(witness.getValue().getLogNote(), atHand) > 0)
+                .findFirst()
+                .map(witness -> witness.getKey().getName()
+                        + " has a note that the log saved without a region, later than any disk at hand knows of");
     }
 
     private Map<String, Long> positions(ServerReport report) {

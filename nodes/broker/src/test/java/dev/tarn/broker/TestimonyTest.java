@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ReplicaReport;
+import dev.tarn.proto.Server;
 import dev.tarn.proto.ServerReport;
-import dev.tarn.protocol.config.NodeConfig;
-import dev.tarn.protocol.config.Role;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -18,10 +17,13 @@ import org.junit.jupiter.api.Test;
 
 class TestimonyTest {
     private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
-    private final List<NodeConfig> servers = Stream.of("east1", "east2", "east3", "west1")
-            .map(name -> new NodeConfig(name, Role.SERVER, name.substring(0, 4), name, name, name, 1, name))
+    private final List<Server> servers = Stream.of("east1", "east2", "east3", "west1")
+            .map(name -> Server.newBuilder()
+                    .setName(name)
+                    .setRegion(name.substring(0, 4))
+                    .build())
             .toList();
-    private final Map<NodeConfig, ServerReport> reports = new HashMap<>();
+    private final Map<Server, ServerReport> reports = new HashMap<>();
 
     @Test
     void mostServersOfTheNodesOwnRegionMustAnswer() {
@@ -41,6 +43,25 @@ class TestimonyTest {
         assertThat(objection()).get().asString().contains("west1 has read", "stream");
         hear(3, 11, 1, 20);
         assertThat(objection()).get().asString().contains("west1 has read", "control");
+    }
+
+    @Test
+    void emptiedServersAreNoWitnessesAndAreNamedAsSuch() {
+        hear(0, 0, 1, 0);
+        hear(1, 0, 1, 0);
+        hear(2, 10, 1, 20);
+        assertThat(objection()).get().asString().contains("have lost their disks");
+    }
+
+    @Test
+    void aNoteObjectsUntilADiskAtHandHasItsMetadata() {
+        reports.put(
+                servers.get(3),
+                ServerReport.newBuilder().setLogNote(Notes.of(5, 100)).build());
+        Testimony testimony = new Testimony(layout, servers, reports);
+        assertThat(testimony.objection(Notes.of(5, 99))).isPresent();
+        assertThat(testimony.objection(Notes.of(4, 200))).isPresent();
+        assertThat(testimony.objection(Notes.of(5, 100))).isEmpty();
     }
 
     private void hear(int server, long controlOffset, long dataset, long position) {

@@ -3,6 +3,7 @@ package dev.tarn.server;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Members;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.ReplicaReport;
 import dev.tarn.proto.Reply;
@@ -283,6 +284,7 @@ public final class ServerCore implements CallHandler {
                 .setReadP99Micros(lastReadP99Micros)
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
+                .setLogNote(disk.logNote())
                 .setStrained(strained);
         replicas.describe(report);
         control.logLost().ifPresent(report::addTroubles);
@@ -339,6 +341,11 @@ public final class ServerCore implements CallHandler {
             case SCAN_ROWS -> feeds.answer(call.getScanRows());
             case DIGEST -> feeds.answer(call.getDigest());
             case WRITE_CHECKPOINT -> feeds.answer(call.getWriteCheckpoint());
+            case KEEP_NOTE ->
+                activity.run(resources.live().work(), () -> disk.keep(call.getKeepNote()))
+                        .thenApply(_ -> Reply.newBuilder()
+                                .setDone(Nothing.getDefaultInstance())
+                                .build());
             case DESCRIBE_SERVER ->
                 CompletableFuture.completedFuture(
                         Reply.newBuilder().setServerReport(report()).build());

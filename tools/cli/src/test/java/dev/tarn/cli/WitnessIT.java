@@ -1,5 +1,11 @@
 package dev.tarn.cli;
 
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Topic;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,8 +118,47 @@ class WitnessIT {
         assertAllReadable("west");
     }
 
+    /** No server that answers has read the write, and the disks at hand believe that west was in sync. */
     @Test
     @Order(3)
+    void aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind() throws Exception {
+        List<LocalNode> servers = cluster.local().nodes(node -> node.role() == Role.SERVER);
+        cluster.local().kill(cluster.local().nodes(node -> node.role() != Role.LOG));
+        cluster.local().kill(logs("west"));
+        snapshotEast();
+        try (LogAdmin admin = new KafkaLogAdmin(cluster.config());
+                Log log = new KafkaLog(cluster.config(), "east")) {
+            eventually(() -> admin.create(Topic.stream(1), 1).get());
+            assertThat(log.append(Topic.stream(1), 0, new byte[1]))
+                    .as("a write that no server has a note of")
+                    .failsWithin(Duration.ofSeconds(5));
+        }
+
+        for (LocalNode server : servers) {
+            copy(dir(server), Path.of(dir(server) + ".old"));
+        }
+        launch(servers);
+        writeMore();
+        cluster.local().kill(cluster.local().nodes());
+        for (LocalNode server : servers) {
+            Path note = dir(server).resolve("log-note.gz");
+            if (Files.exists(note)) {
+                Files.copy(note, Path.of(dir(server) + ".old").resolve(note.getFileName()), REPLACE_EXISTING);
+            }
+            replace(dir(server), Path.of(dir(server) + ".old"));
+        }
+        for (LocalNode node : logs("east")) {
+            replace(dir(node), Path.of(dir(node) + ".old"));
+        }
+        launch(servers);
+        launch(logs("east", "west"));
+        eventually(() -> assertThat(cause("east-log-1")).contains("has a note"));
+        cluster.local().up();
+        assertAllReadable("west");
+    }
+
+    @Test
+    @Order(4)
     void anOperatorCanGiveTheWritesUpAndTheWitnessStillKeepsThem() throws Exception {
         rollEastBackWithCentralAsItsOnlyWitness();
         awaitObjection();
@@ -159,13 +204,7 @@ class WitnessIT {
     /** Leaves east's and west's log nodes running, on disks that look as if central had simply been lost. */
     private static void rollEastBackWithCentralAsItsOnlyWitness() throws Exception {
         cluster.local().kill(logs("west"));
-        for (LocalNode node : logs("east")) {
-            node.pause();
-        }
-        for (LocalNode node : logs("east")) {
-            snapshot(dir(node));
-            node.resume();
-        }
+        snapshotEast();
         writeMore();
         assertAllReadable("east");
         cluster.local().kill(logs("east", "central"));
@@ -175,15 +214,26 @@ class WitnessIT {
         launch(logs("east", "west"));
     }
 
+    private static void snapshotEast() throws Exception {
+        for (LocalNode node : logs("east")) {
+            node.pause();
+        }
+        for (LocalNode node : logs("east")) {
+            snapshot(dir(node));
+            node.resume();
+        }
+    }
+
     /** A link keeps the stamp's inode, as a snapshot of the block device would. */
     private static void snapshot(Path dir) throws Exception {
         Path old = Path.of(dir + ".old");
-        assertThat(new ProcessBuilder("cp", "-a", dir.toString(), old.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
+        copy(dir, old);
         Files.delete(old.resolve("stamp"));
         Files.createLink(old.resolve("stamp"), dir.resolve("stamp"));
+    }
+
+    private static void copy(Path from, Path to) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor()).isZero();
     }
 
     private static void replace(Path dir, Path with) throws IOException {

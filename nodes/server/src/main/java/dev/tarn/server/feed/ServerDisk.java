@@ -6,10 +6,14 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogNote;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
+import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.server.replica.ReplicaId;
@@ -55,6 +59,8 @@ public final class ServerDisk implements AutoCloseable {
 
     private final Path dir;
     private final FileChannel lock;
+    private final Object noteLock = new Object();
+    private volatile LogNote logNote;
     private volatile long limitBytes;
 
     /** A replica's directory: the pushes whose bases and spares it has, and whether a halt is noted in it. */
@@ -65,6 +71,7 @@ public final class ServerDisk implements AutoCloseable {
     private ServerDisk(Path dir, FileChannel lock) {
         this.dir = dir;
         this.lock = lock;
+        logNote = readChecked(noteFile(), LogNote.parser()).orElse(LogNote.getDefaultInstance());
     }
 
     public static ServerDisk open(Path dir, String clusterId, String node) {
@@ -136,29 +143,53 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    /** The state that was saved last, or the empty one. Gzip's checksum shows a damaged file. */
+    /** The state that was saved last, or the empty one. */
     public ClusterState savedState() {
-        if (!Files.exists(stateFile())) {
-            return ControlFold.EMPTY;
-        }
-        try (InputStream file = Files.newInputStream(stateFile());
-                InputStream in = new GZIPInputStream(file)) {
-            return ClusterState.parseFrom(in.readAllBytes());
-        } catch (IOException e) {
-            LOG.warn("Starting without the saved control state in {}: {}", stateFile(), e.toString());
-            return ControlFold.EMPTY;
-        }
+        return readChecked(stateFile(), ClusterState.parser()).orElse(ControlFold.EMPTY);
     }
 
     public void save(ClusterState state) {
+        saveChecked(stateFile(), state);
+    }
+
+    /** Gzip's checksum shows a damaged file. */
+    private static <T> Optional<T> readChecked(Path path, Parser<T> parser) {
+        if (!Files.exists(path)) {
+            return Optional.empty();
+        }
+        try (InputStream file = Files.newInputStream(path);
+                InputStream in = new GZIPInputStream(file)) {
+            return Optional.of(parser.parseFrom(in.readAllBytes()));
+        } catch (IOException e) {
+            LOG.warn("Starting without what was saved in {}: {}", path, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    private static void saveChecked(Path path, MessageLite message) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
             try (OutputStream out = new GZIPOutputStream(bytes)) {
-                state.writeTo(out);
+                message.writeTo(out);
             }
-            replace(stateFile(), bytes.toByteArray());
+            replace(path, bytes.toByteArray());
         } catch (IOException e) {
-            throw failure("write", stateFile(), e);
+            throw failure("write", path, e);
+        }
+    }
+
+    /** The latest that a log node has left here. */
+    public LogNote logNote() {
+        return logNote;
+    }
+
+    /** On disk when it returns, unless a later one is. */
+    public void keep(LogNote note) {
+        synchronized (noteLock) {
+            if (LogNotes.ORDER.compare(note, logNote) > 0) {
+                saveChecked(noteFile(), note);
+                logNote = note;
+            }
         }
     }
 
@@ -374,6 +405,10 @@ public final class ServerDisk implements AutoCloseable {
 
     private Path stateFile() {
         return dir.resolve("control-state.gz");
+    }
+
+    private Path noteFile() {
+        return dir.resolve("log-note.gz");
     }
 
     private Path trash() {

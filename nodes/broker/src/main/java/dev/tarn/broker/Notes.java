@@ -1,0 +1,187 @@
+package dev.tarn.broker;
+
+import dev.tarn.proto.Call;
+import dev.tarn.proto.LogNote;
+import dev.tarn.proto.Server;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.runtime.Transport;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.image.MetadataImage;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes down, away from the log's disks, that a partition is about to save without one of its regions. Of two disks that
+ * save a record, one may be lost and the other rolled back to when all three were in sync. Only the servers' note then shows
+ * that the disks at hand are behind: see {@link Testimony}. Any thread may call.
+ */
+final class Notes implements AutoCloseable {
+    private static final long TIMEOUT_MS = 2000;
+    private static final long RETRY_MS = 20;
+    private static final long RETRY_FAILED_MS = 250;
+    /** For servers that were down, emptied or added since. */
+    private static final long REPEAT_MS = 10_000;
+
+    /** A partition that holds its saves until a note covers it. */
+    interface Waiter {
+        Set<String> regionsInSync();
+
+        /** Called on the notes' thread, after each try. */
+        void trySaving();
+    }
+
+    private record Noted(MetadataImage image, LogNote note) {}
+
+    private final Disk disk;
+    private final Health health;
+    private final Transport transport;
+    private final Supplier<List<Server>> servers;
+    private final Supplier<Optional<Placement>> placement;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tarn-log-notes").daemon().factory());
+    private final Map<String, Noted> byRegion = new ConcurrentHashMap<>();
+    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean running = new AtomicBoolean();
+    private volatile boolean reliedOn;
+    private volatile boolean waived;
+
+    /** @param placement by metadata that is committed and on this disk */
+    Notes(
+            Disk disk,
+            Health health,
+            Transport transport,
+            Supplier<List<Server>> servers,
+            Supplier<Optional<Placement>> placement) {
+        this.disk = disk;
+        this.health = health;
+        this.transport = transport;
+        this.servers = servers;
+        this.placement = placement;
+        thread.scheduleWithFixedDelay(this::repeat, REPEAT_MS, REPEAT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Whether each region in sync has a note of metadata that is new enough. If not, the waiter is called back. */
+    boolean cover(Waiter waiter, Predicate<MetadataImage> isNewEnough) {
+        reliedOn = true;
+        for (String region : waiter.regionsInSync()) {
+            Noted noted = byRegion.get(region);
+            if (noted == null || !isNewEnough.test(noted.image())) {
+                waiters.add(waiter);
+                schedule(0);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** For an operator: saves go on until the servers answer again. */
+    void waive() {
+        waived = !waiters.isEmpty();
+    }
+
+    private void schedule(long delayMs) {
+        if (!thread.isShutdown() && running.compareAndSet(false, true)) {
+            thread.schedule(this::serveWaiters, delayMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void serveWaiters() {
+        Set<Waiter> served = new HashSet<>(waiters);
+        boolean failed = true;
+        try {
+            Set<String> regions = new TreeSet<>();
+            served.forEach(waiter -> regions.addAll(waiter.regionsInSync()));
+            regions.removeIf(write(regions)::contains);
+            failed = !regions.isEmpty();
+            health.stalled(
+                    failed
+                            ? "to save while a region is out of sync, it needs half the servers of " + regions
+                                    + " to write that down"
+                            : "");
+            waiters.removeAll(served);
+            served.forEach(Waiter::trySaving);
+        } catch (IOException | RuntimeException failure) {
+            LoggerFactory.getLogger(Notes.class).warn("Can't leave a note with the servers: {}", failure.toString());
+            waiters.addAll(served);
+        }
+        running.set(false);
+        if (waiters.isEmpty()) {
+            health.stalled("");
+        } else {
+            schedule(failed ? RETRY_FAILED_MS : RETRY_MS);
+        }
+    }
+
+    /** Returns the regions that have the note. */
+    private Set<String> write(Set<String> regions) throws IOException {
+        MetadataImage current = placement.get().orElseThrow().image();
+        List<Server> all = servers.get();
+        // First, so that a crash can't make this very disk look older than the note.
+        if (!all.isEmpty() && disk.stamp().getMetadataEnd() <= current.offset()) {
+            disk.update(stamp -> Disk.holding(stamp, placement.get().orElseThrow()));
+        }
+        Noted noted = new Noted(current, of(current.highestOffsetAndEpoch().epoch(), current.offset() + 1));
+        Map<String, CompletableFuture<Boolean>> kept = new HashMap<>();
+        regions.forEach(region -> kept.put(region, send(all, region, noted.note())));
+        boolean allKept = kept.values().stream().allMatch(CompletableFuture::join);
+        kept.values().removeIf(answer -> !answer.join() && !waived);
+        waived &= !allKept;
+        kept.keySet().forEach(region -> byRegion.put(region, noted));
+        return kept.keySet();
+    }
+
+    static LogNote of(int metadataEpoch, long metadataEnd) {
+        return LogNote.newBuilder()
+                .setMetadataEpoch(metadataEpoch)
+                .setMetadataEnd(metadataEnd)
+                .build();
+    }
+
+    /** Half are enough, since a node in doubt hears more than half. */
+    private CompletableFuture<Boolean> send(List<Server> all, String region, LogNote note) {
+        List<Server> local =
+                all.stream().filter(server -> server.getRegion().equals(region)).toList();
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        AtomicInteger needed = new AtomicInteger((local.size() + 1) / 2);
+        AtomicInteger spare = new AtomicInteger(local.size() / 2);
+        Call call = Call.newBuilder().setKeepNote(note).build();
+        for (Server server : local) {
+            transport.call(server.getAddress(), call, TIMEOUT_MS).whenComplete((_, failure) -> {
+                // A server of an earlier release doesn't know the call, and must not stop the log in an upgrade.
+                boolean kept = failure == null || TarnException.from(failure).code() == ErrorCode.INVALID;
+                if (kept ? needed.decrementAndGet() == 0 : spare.decrementAndGet() < 0) {
+                    outcome.complete(kept);
+                }
+            });
+        }
+        return local.isEmpty() ? CompletableFuture.completedFuture(true) : outcome;
+    }
+
+    private void repeat() {
+        if (reliedOn) {
+            reliedOn = false;
+            byRegion.forEach((region, noted) -> send(servers.get(), region, noted.note()));
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+}
