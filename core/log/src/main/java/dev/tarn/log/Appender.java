@@ -24,6 +24,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -295,6 +296,8 @@ final class Appender implements AutoCloseable {
             if (failure instanceof AuthorizationException && retriesBefore.noneSince()) {
                 // Had it been retried, an attempt from before the right was withdrawn might have been saved.
                 result.completeExceptionally(notSent(ErrorCode.FORBIDDEN, failure));
+            } else if (failure instanceof PolicyViolationException && retriesBefore.noneSince()) {
+                result.completeExceptionally(notSent(ErrorCode.UNAVAILABLE, failure));
             } else if (failure != null) {
                 result.completeExceptionally(unknown(failure));
             } else if (identities.replaced(Objects.requireNonNull(producer), record.topic(), identity)) {

@@ -5,4 +5,14 @@ package dev.tarn.log;
  *
  * @param name for people
  */
-public record BrokerDisk(String name, String region, long freeBytes, long totalBytes) {}
+public record BrokerDisk(String name, String region, long freeBytes, long totalBytes) {
+    /** Pushes leave so much of a disk free. */
+    public static long pushReserveBytes(long totalBytes) {
+        return Math.min(1L << 30, totalBytes / 10);
+    }
+
+    /** A disk with less free is nearly full. */
+    public static long writeReserveBytes(long totalBytes) {
+        return pushReserveBytes(totalBytes) / 2;
+    }
+}

@@ -29,6 +29,9 @@ public final class KafkaLayout {
      */
     public static final int SOCKET_BUFFER_BYTES = -1;
 
+    /** Begins a log node's refusal of new partitions. */
+    public static final String TOO_MANY_PARTITIONS = "The log has no room for so many partitions: ";
+
     /** Those that each of Tarn's topics has. A log node runs by them, whatever the topic says. */
     public static final Map<String, String> FIXED_SETTINGS = Map.of(
             "flush.messages", "1",

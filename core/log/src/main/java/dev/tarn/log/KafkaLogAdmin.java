@@ -257,6 +257,10 @@ public final class KafkaLogAdmin implements LogAdmin {
         if (cause instanceof TarnException known) {
             return known;
         }
+        if (cause instanceof PolicyViolationException refusal
+                && String.valueOf(refusal.getMessage()).startsWith(KafkaLayout.TOO_MANY_PARTITIONS)) {
+            return new TarnException(ErrorCode.TOO_LARGE, String.valueOf(refusal.getMessage()), cause);
+        }
         ErrorCode code = ErrorCode.UNAVAILABLE;
         if (cause instanceof AuthenticationException) {
             code = ErrorCode.UNAUTHENTICATED;

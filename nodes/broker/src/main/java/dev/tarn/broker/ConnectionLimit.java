@@ -2,7 +2,10 @@ package dev.tarn.broker;
 
 import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
 import kafka.network.ConnectionQuotas;
 import kafka.network.Processor;
@@ -21,10 +24,22 @@ final class ConnectionLimit {
     static final int FOR_BROKER = DESCRIPTORS / 3;
     static final int FOR_VOTER = DESCRIPTORS / 8;
 
+    /** Each takes a descriptor, of those that no connection can, and two mappings, of which the JVM needs some too. */
+    static final int SEGMENTS = Math.min(DESCRIPTORS / 3, (mappings() - 4096) / 2);
+
     private static final int MAX_WAKES = 200;
     private static final long WAKE_GAP_NANOS = 100_000;
 
     private ConnectionLimit() {}
+
+    private static int mappings() {
+        try {
+            return Integer.parseInt(
+                    Files.readAllLines(Path.of("/proc/sys/vm/max_map_count")).getFirst());
+        } catch (IOException notLinux) {
+            return Integer.MAX_VALUE;
+        }
+    }
 
     /** Closes the idlest connections until a quarter of the limit is free. */
     static void makeRoom(SocketServer server, int limit) {

@@ -123,6 +123,14 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     @Override
+    public int mostCopies() {
+        return ConnectionLimit.SEGMENTS
+                - logs().orElse(List.of()).stream()
+                        .mapToInt(log -> log.numberOfSegments() - 1)
+                        .sum();
+    }
+
+    @Override
     public Optional<Integer> leadsEpoch() {
         return raft().map(KafkaRaftClient::leaderAndEpoch)
                 .filter(current -> current.isLeader(id))

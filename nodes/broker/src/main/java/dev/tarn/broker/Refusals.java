@@ -2,15 +2,17 @@ package dev.tarn.broker;
 
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.log.Topic;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps Kafka from destroying records that are known to be saved, whatever a leader says. Any thread may call. */
+/** Keeps Kafka from destroying records that are known to be saved, whatever a leader says, and from filling its disk. Any thread may call. */
 final class Refusals implements GuardedBroker.Rules {
     private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
 
@@ -24,11 +26,15 @@ final class Refusals implements GuardedBroker.Rules {
 
     private final NodeParts node;
     private final EmbeddedKafka kafka;
+    private final Room room;
+    private final String controlTopic;
     private final Map<TopicPartition, Refusal> refusals = new ConcurrentHashMap<>();
 
     Refusals(NodeParts node, EmbeddedKafka kafka) {
         this.node = node;
         this.kafka = kafka;
+        room = new Room(node.dir().root().toFile());
+        controlTopic = node.layout().name(Topic.CONTROL);
     }
 
     @Override
@@ -58,6 +64,16 @@ final class Refusals implements GuardedBroker.Rules {
                     refusal);
             throw new IllegalStateException(refusal.toString());
         }
+    }
+
+    @Override
+    public Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading) {
+        Room.Use use = partition.topic().equals(controlTopic)
+                ? Room.Use.CONTROL
+                : leading ? Room.Use.LEADING : Room.Use.FOLLOWING;
+        return room.take(bytes, use)
+                ? Optional.empty()
+                : Optional.of(node.self().name() + " takes no writes, since it is out of disk space");
     }
 
     @Override

@@ -2,7 +2,11 @@ package dev.tarn.broker;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +22,12 @@ import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.image.MetadataImage;
@@ -28,17 +35,23 @@ import org.apache.kafka.image.TopicDelta;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsDelta;
 import org.apache.kafka.image.TopicsImage;
+import org.apache.kafka.server.ActionQueue;
 import org.apache.kafka.server.HostedPartition;
+import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.PartitionFetchState;
 import org.apache.kafka.server.ReplicaFetch;
 import org.apache.kafka.server.ResultWithPartitions;
+import org.apache.kafka.server.common.RequestLocal;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.server.quota.ReplicaQuota;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
 import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.server.storage.log.FetchPartitionData;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.apache.kafka.storage.internals.log.LogAppendInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.internals.log.VerificationGuard;
 import scala.Function1;
 import scala.Option;
 import scala.Tuple2;
@@ -138,6 +151,44 @@ final class SyncedReplication extends ReplicaManager {
         return Option.apply(new Tuple2<>(partition, true));
     }
 
+    /** Here, since Kafka would log a stack trace for each refusal by the partition, and not tell the writer why. */
+    @Override
+    public scala.collection.Map<TopicIdPartition, LogAppendResult> appendRecordsToLeader(
+            short acks,
+            boolean internal,
+            AppendOrigin origin,
+            scala.collection.Map<TopicIdPartition, MemoryRecords> asked,
+            RequestLocal local,
+            ActionQueue actions,
+            scala.collection.Map<TopicPartition, VerificationGuard> verifications,
+            short transactionVersion) {
+        Map<TopicIdPartition, MemoryRecords> fitting = new HashMap<>();
+        Map<TopicIdPartition, LogAppendResult> results = new HashMap<>();
+        CollectionConverters.asJava(asked)
+                .forEach((partition, records) -> Optional.of(partition.topicPartition())
+                        .filter(name -> onlinePartition(name).exists(Partition::isLeader))
+                        .flatMap(name -> rules.takeRoom(name, records.sizeInBytes(), true))
+                        .ifPresentOrElse(
+                                why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
+        results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(
+                acks,
+                internal,
+                origin,
+                CollectionConverters.asScala(fitting),
+                local,
+                actions,
+                verifications,
+                transactionVersion)));
+        return CollectionConverters.asScala(results);
+    }
+
+    private static LogAppendResult refusal(String why) {
+        return new LogAppendResult(
+                LogAppendResult.LogAppendSummary.fromAppendInfo(LogAppendInfo.UNKNOWN_LOG_APPEND_INFO),
+                Optional.of(new PolicyViolationException(why)),
+                true);
+    }
+
     @Override
     public void fetchMessages(
             FetchParams params,
@@ -191,6 +242,10 @@ final class SyncedReplication extends ReplicaManager {
     /** One fetcher thread's way to its leader. */
     private final class Leader extends RemoteLeaderEndPoint {
         private Map<TopicPartition, FetchRequest.PartitionData> next = Map.of();
+        /** These ask only now and then, for word of a trim and in case there is room again. */
+        private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
+                .expireAfterWrite(Duration.ofSeconds(2))
+                .build();
 
         Leader(LogContext context, BrokerBlockingSender sender, ReplicaQuota quota) {
             super(
@@ -212,7 +267,8 @@ final class SyncedReplication extends ReplicaManager {
         @Override
         public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
                 Map<TopicPartition, PartitionFetchState> states) {
-            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(states);
+            ResultWithPartitions<Optional<ReplicaFetch>> built =
+                    super.buildFetch(Maps.filterKeys(states, partition -> outOfRoom.getIfPresent(partition) == null));
             next = built.result().map(ReplicaFetch::partitionData).orElse(Map.of());
             return built;
         }
@@ -233,6 +289,13 @@ final class SyncedReplication extends ReplicaManager {
                     logManager()
                             .getLog(partition)
                             .ifPresent(log -> Continuity.enforce(asked, answer, rules.savedEnd(log)));
+                }
+                int bytes = FetchResponse.recordsSize(answer);
+                if (bytes > 0) {
+                    rules.takeRoom(partition, bytes, false).ifPresent(why -> {
+                        answer.setRecords(MemoryRecords.EMPTY);
+                        outOfRoom.put(partition, why);
+                    });
                 }
             });
             return answers;

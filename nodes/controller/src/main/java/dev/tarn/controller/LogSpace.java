@@ -31,10 +31,6 @@ final class LogSpace {
     /** From a disk's measurement until an aborted push's topic is gone. */
     private static final long REACTION_MS = 4_000;
 
-    private static final long PUSH_RESERVE_BYTES = 1L << 30;
-    private static final int PUSH_RESERVE_SHARE = 10;
-    private static final int WRITE_RESERVE_SHARE_OF_THAT = 2;
-
     private final Term term;
     private final Loop loop;
     private final ControlLog log;
@@ -68,11 +64,7 @@ final class LogSpace {
     }
 
     private static long roomBytes(BrokerDisk disk) {
-        return disk.freeBytes() - reserveBytes(disk);
-    }
-
-    private static long reserveBytes(BrokerDisk disk) {
-        return Math.min(PUSH_RESERVE_BYTES, disk.totalBytes() / PUSH_RESERVE_SHARE);
+        return disk.freeBytes() - BrokerDisk.pushReserveBytes(disk.totalBytes());
     }
 
     /** Why no dataset may take writes, if none may. */
@@ -101,7 +93,7 @@ final class LogSpace {
 
         // The log outlives the loss of one region, so one region's full disk is no reason to stop the others.
         List<BrokerDisk> tight = disks.stream()
-                .filter(disk -> disk.freeBytes() < reserveBytes(disk) / WRITE_RESERVE_SHARE_OF_THAT)
+                .filter(disk -> disk.freeBytes() < BrokerDisk.writeReserveBytes(disk.totalBytes()))
                 .toList();
         long regions = disks.stream().map(BrokerDisk::region).distinct().count();
         boolean most = 2 * tight.stream().map(BrokerDisk::region).distinct().count() >= regions && !tight.isEmpty();

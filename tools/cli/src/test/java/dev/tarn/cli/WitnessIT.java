@@ -1,12 +1,7 @@
 package dev.tarn.cli;
 
-import dev.tarn.log.LogAdmin;
-import dev.tarn.log.KafkaLogAdmin;
-import dev.tarn.log.Log;
-import dev.tarn.log.KafkaLog;
-import dev.tarn.log.Topic;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +12,11 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalNode;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -233,7 +233,10 @@ class WitnessIT {
     }
 
     private static void copy(Path from, Path to) throws Exception {
-        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static void replace(Path dir, Path with) throws IOException {

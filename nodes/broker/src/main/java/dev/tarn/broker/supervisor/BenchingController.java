@@ -2,6 +2,8 @@ package dev.tarn.broker.supervisor;
 
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import kafka.server.ControllerServer;
@@ -9,6 +11,8 @@ import kafka.server.SharedServer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.controller.Controller;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -23,12 +27,28 @@ import org.apache.kafka.metadata.bootstrap.BootstrapMetadata;
 public final class BenchingController extends ControllerServer {
     private volatile Set<Integer> benched = Set.of();
 
+    private volatile CopyLimits limits = CopyLimits.NONE;
+
     public BenchingController(SharedServer shared, KafkaConfigSchema schema, BootstrapMetadata bootstrap) {
         super(shared, schema, bootstrap);
     }
 
     void bench(Set<Integer> brokers) {
         benched = brokers;
+    }
+
+    void limit(CopyLimits limits) {
+        this.limits = limits;
+    }
+
+    private Optional<?> refusal(String call, Object[] arguments) {
+        return switch (call) {
+            case "createTopics" -> limits.refusal((CreateTopicsRequestData) arguments[1]);
+            case "createPartitions" ->
+                limits.refusal(((List<?>) arguments[1])
+                        .stream().map(CreatePartitionsTopic.class::cast).toList());
+            default -> Optional.empty();
+        };
     }
 
     /** At once. The broker's own next heartbeat undoes it, unless it is benched. */
@@ -60,6 +80,10 @@ public final class BenchingController extends ControllerServer {
                     && election.electionType() == ElectionType.UNCLEAN.value) {
                 return CompletableFuture.failedFuture(new PolicyViolationException(
                         "Tarn's log elects no copy that may lack saved records. See `tarn log override`"));
+            }
+            Optional<?> refusal = refusal(method.getName(), arguments);
+            if (refusal.isPresent()) {
+                return CompletableFuture.completedFuture(refusal.get());
             }
             try {
                 return method.invoke(stock, arguments);

@@ -18,4 +18,7 @@ public interface Supervised {
 
     /** The size of all its copies. */
     long bytesHeld();
+
+    /** How many copies it can keep open, beside the older segments that it holds. */
+    int mostCopies();
 }

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +66,7 @@ public final class Supervisor implements AutoCloseable {
     private final Vitals vitals;
     private Verdicts verdicts;
     private final Bench bench = new Bench();
+    private final Map<NodeConfig, Integer> mostCopies = new HashMap<>();
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
     private int resignedEpoch = -1;
@@ -175,6 +177,12 @@ public final class Supervisor implements AutoCloseable {
                 verdict.suspects().isEmpty() ? List.of() : partitions(image),
                 nowMs());
         voter.bench(benched);
+        heard.forEach((node, said) -> {
+            if (said.hasMostCopies()) {
+                mostCopies.put(node, said.getMostCopies());
+            }
+        });
+        voter.limit(new CopyLimits(image, Map.copyOf(mostCopies)));
         Optional<Integer> epoch = running.leadsEpoch();
         publish(epoch.map(leading -> describe(leading, verdict, benched)));
         if (epoch.isEmpty() || epoch.get() <= resignedEpoch) {
@@ -191,7 +199,7 @@ public final class Supervisor implements AutoCloseable {
             sweptEpoch = epoch.get();
             fenceLostRegions(voter, image, survey.connected());
         } else if (election.isDone()) {
-            placeLeaders(new Leaders(voter.controller(), image), verdict.hub());
+            placeLeaders(new Leaders(voter.controller(), image), verdict.hub(), survey);
         }
     }
 
@@ -205,12 +213,16 @@ public final class Supervisor implements AutoCloseable {
     }
 
     /** A failure needs no handling: the next round starts from what has come of it. */
-    private void placeLeaders(Leaders leaders, Optional<String> hub) {
+    private void placeLeaders(Leaders leaders, Optional<String> hub, Survey survey) {
         if (hub.isPresent()) {
             election = leaders.to(lineup.nodes().stream()
                     .filter(node -> node.region().equals(hub.get()))
                     .map(KafkaLayout::brokerId)
                     .collect(toSet()));
+        } else if (survey.withRoom().size() < survey.vitals().size()) {
+            // One node's full disk must not stop writes that the others can save.
+            election = leaders.to(
+                    survey.withRoom().stream().map(KafkaLayout::brokerId).collect(toSet()));
         } else if (nowMs() - rebalancedMs >= REBALANCE_MS) {
             rebalancedMs = nowMs();
             election = leaders.toPreferred();

@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import dev.tarn.log.BrokerDisk;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.proto.RegionLink;
 import dev.tarn.protocol.config.NodeConfig;
@@ -68,6 +69,14 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
         return all > 0
                 && links(region, Link.GOOD) == all
                 && connected.stream().anyMatch(other -> links(other, Link.GOOD) < all);
+    }
+
+    List<NodeConfig> withRoom() {
+        return vitals.entrySet().stream()
+                .filter(node -> node.getValue().getFreeBytes()
+                        >= BrokerDisk.writeReserveBytes(node.getValue().getTotalBytes()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Beside the nodes that write about as much or more: a push slows the disks that it is on, and no others. */

@@ -50,8 +50,9 @@ final class Vitals {
                 .filter(state -> Ints.contains(state.replicas, id) && !Ints.contains(state.isr, id))
                 .count();
         inSyncMs = behind == 0 ? nowMs : inSyncMs;
-        return LogVitals.newBuilder()
-                .setBytesPerSecond(bytesPerSecond)
+        LogVitals.Builder vitals = LogVitals.newBuilder();
+        kafka.map(Supervised::mostCopies).ifPresent(vitals::setMostCopies);
+        return vitals.setBytesPerSecond(bytesPerSecond)
                 .setQuorumSilent(nowMs - metadataMs > QUORUM_SILENT_MS)
                 .setCopiesBehind(nowMs - inSyncMs > BEHIND_MS ? behind : 0)
                 .setFreeBytes(dir.getUsableSpace())

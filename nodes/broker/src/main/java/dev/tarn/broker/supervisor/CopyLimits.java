@@ -1,0 +1,81 @@
+package dev.tarn.broker.supervisor;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.protocol.config.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicImage;
+
+/**
+ * Refuses partitions for which a log node has no descriptors or mappings left. It would end, and again at each start.
+ *
+ * @param most the copies that each node has said it can hold
+ */
+record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
+    static final CopyLimits NONE = new CopyLimits(MetadataImage.EMPTY, Map.of());
+
+    Optional<CreateTopicsResponseData> refusal(CreateTopicsRequestData request) {
+        return objection(request.topics().stream()
+                        .filter(topic -> image.topics().getTopic(topic.name()) == null)
+                        .flatMap(topic -> topic.assignments().stream())
+                        .flatMap(partition -> partition.brokerIds().stream()))
+                .map(why -> {
+                    CreateTopicsResponseData refusal = new CreateTopicsResponseData();
+                    request.topics()
+                            .forEach(topic -> refusal.topics()
+                                    .add(new CreatableTopicResult()
+                                            .setName(topic.name())
+                                            .setErrorCode(Errors.POLICY_VIOLATION.code())
+                                            .setErrorMessage(why)));
+                    return refusal;
+                });
+    }
+
+    Optional<List<CreatePartitionsTopicResult>> refusal(List<CreatePartitionsTopic> growing) {
+        return objection(growing.stream()
+                        .filter(topic -> topic.assignments() != null && topic.count() > partitions(topic.name()))
+                        .flatMap(topic -> topic.assignments().stream())
+                        .flatMap(partition -> partition.brokerIds().stream()))
+                .map(why -> growing.stream()
+                        .map(topic -> new CreatePartitionsTopicResult()
+                                .setName(topic.name())
+                                .setErrorCode(Errors.POLICY_VIOLATION.code())
+                                .setErrorMessage(why))
+                        .toList());
+    }
+
+    private int partitions(String name) {
+        TopicImage topic = image.topics().getTopic(name);
+        return topic == null ? 0 : topic.partitions().size();
+    }
+
+    private Optional<String> objection(Stream<Integer> brokersOfNewCopies) {
+        Multiset<Integer> added = HashMultiset.create(brokersOfNewCopies.toList());
+        Multiset<Integer> all = HashMultiset.create(added);
+        image.topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().values().stream())
+                .forEach(state -> all.addAll(Ints.asList(state.replicas)));
+        for (var limit : most.entrySet()) {
+            int id = KafkaLayout.brokerId(limit.getKey());
+            if (added.contains(id) && all.count(id) > limit.getValue()) {
+                return Optional.of(
+                        KafkaLayout.TOO_MANY_PARTITIONS + limit.getKey().name() + " would have "
+                                + all.count(id) + ", and can keep the files of " + limit.getValue()
+                                + " open. Raise its `ulimit -n` and vm.max_map_count, add log nodes, or use fewer partitions");
+            }
+        }
+        return Optional.empty();
+    }
+}
