@@ -5,6 +5,7 @@ import dev.tarn.log.KafkaLayout;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,31 @@ final class BrokerMain {
         });
     }
 
+    /** Has as many bytes free as the file says, while there is one. */
+    @SuppressWarnings("serial")
+    private static final class ShrinkableDisk extends File {
+        private final Path free;
+
+        ShrinkableDisk(String dir, Path free) {
+            super(dir);
+            this.free = free;
+        }
+
+        @Override
+        public long getTotalSpace() {
+            return 100L << 30;
+        }
+
+        @Override
+        public long getUsableSpace() {
+            try {
+                return Long.parseLong(Files.readString(free));
+            } catch (IOException | NumberFormatException none) {
+                return getTotalSpace();
+            }
+        }
+    }
+
     public static void main(String[] args) throws IOException, InterruptedException {
         Path root = Path.of(args[0]);
         ClusterConfig cluster = LogCluster.config(root, Integer.parseInt(args[1]), Integer.parseInt(args[2]))
@@ -47,7 +73,11 @@ final class BrokerMain {
                     .startup();
         } else {
             BrokerNode node = BrokerNode.start(
-                    cluster, self, new SimpleMeterRegistry(), stalledBy(root.resolve(args[3] + ".stalled")));
+                    cluster,
+                    self,
+                    new SimpleMeterRegistry(),
+                    stalledBy(root.resolve(args[3] + ".stalled")),
+                    new ShrinkableDisk(self.dir(), root.resolve(args[3] + ".free")));
             Runtime.getRuntime().addShutdownHook(new Thread(node::close));
             while (!node.ready()) {
                 Thread.sleep(20);

@@ -8,12 +8,18 @@ import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLog;
+import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
+import dev.tarn.log.LogAdmin;
+import dev.tarn.log.Topic;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -212,6 +218,51 @@ class SavingIT {
             cluster.start(4);
             cluster.awaitReady(4);
         }
+    }
+
+    @Test
+    void aNodeThatIsOutOfRoomNeitherTakesNorFetchesRecordsUntilItHasSomeAgain() throws Exception {
+        Sample led = new Sample(cluster, 3, 1, 2);
+        Sample followed = new Sample(cluster, 1, 3, 2);
+        byte[] before = followed.bytes(3);
+        Path free = Files.writeString(root.resolve("log3.free"), String.valueOf(100 << 20));
+        try {
+            Thread.sleep(500);
+            assertThat(log.append(led.topic, 0, Sample.value(0)))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withMessageContaining("log3 takes no writes, since it is out of disk space");
+            append(followed);
+            assertThat(followed.bytes(3)).isEqualTo(before);
+        } finally {
+            Files.delete(free);
+        }
+        append(led);
+        followed.awaitCopiesEqual(followed.bytes(1));
+    }
+
+    @Test
+    void partitionsForWhichANodeHasNoDescriptorsAreRefused() {
+        try (LogAdmin topics = new KafkaLogAdmin(cluster.config)) {
+            assertThat(topics.create(Topic.stream(1), LogCluster.DESCRIPTORS))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .havingCause()
+                    .isInstanceOfSatisfying(
+                            TarnException.class,
+                            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE));
+        }
+    }
+
+    @Test
+    void aRunningNodeMendsItsMetadata() throws Exception {
+        int leader = cluster.quorumLeader();
+        Path file =
+                Segment.list(cluster.files(leader).metadata().dir()).getFirst().file();
+        eventually("it has records", () -> Files.size(file) > 2000);
+        byte[] sound = Arrays.copyOf(Files.readAllBytes(file), 2000);
+        Sample.flip(file, 1500, 0);
+        eventually("it is mended", () -> Arrays.equals(Arrays.copyOf(Files.readAllBytes(file), 2000), sound));
     }
 
     private static void append(Sample sample) {

@@ -32,6 +32,7 @@ import dev.tarn.security.Keyring;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -87,7 +88,7 @@ public final class BrokerNode implements RunningNode {
 
     private volatile boolean closed;
 
-    private BrokerNode(ClusterConfig cluster, NodeConfig node, Executor syncs) throws IOException {
+    private BrokerNode(ClusterConfig cluster, NodeConfig node, Executor syncs, File space) throws IOException {
         this.cluster = cluster;
         this.node = node;
         layout = new KafkaLayout(cluster);
@@ -122,6 +123,7 @@ public final class BrokerNode implements RunningNode {
                 peers,
                 health,
                 new Syncer(syncs),
+                new Room(space),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 () -> Testimony.gather(layout, servers.get(), transport));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
@@ -165,13 +167,14 @@ public final class BrokerNode implements RunningNode {
     public static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics) {
         ThreadFactory threads =
                 Thread.ofPlatform().name("tarn-log-sync").daemon().factory();
-        return start(cluster, node, metrics, Executors.newFixedThreadPool(SYNCS_AT_ONCE, threads));
+        return start(
+                cluster, node, metrics, Executors.newFixedThreadPool(SYNCS_AT_ONCE, threads), new File(node.dir()));
     }
 
-    static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics, Executor syncs) {
+    static BrokerNode start(ClusterConfig cluster, NodeConfig node, MeterRegistry metrics, Executor syncs, File space) {
         BrokerNode broker;
         try {
-            broker = new BrokerNode(cluster, node, syncs);
+            broker = new BrokerNode(cluster, node, syncs, space);
         } catch (IOException failure) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Can't use " + node.dir() + ": " + failure, failure);
         }

@@ -129,9 +129,25 @@ final class Copies {
         return current;
     }
 
+    /** A disk that has not been admitted may be of another history. */
+    private CopyPart readMetadata(long from) {
+        long committed = disk.isRunning() ? disk.stamp().getMetadataEnd() : 0;
+        try {
+            return files.copy(MetadataScrub.PARTITION)
+                    .read(from)
+                    .setSavedEnd(committed)
+                    .build();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     /** A damaged copy is read too, for the parts of it that are good. */
     CopyPart read(ReadCopy request) {
         TopicPartition partition = new TopicPartition(request.getTopic(), request.getPartition());
+        if (partition.equals(MetadataScrub.PARTITION)) {
+            return readMetadata(request.getFrom());
+        }
         Optional<Condition.Whole> whole = Optional.ofNullable(current().get(partition));
         Optional<Held> held = disk.inventory().get(partition);
         Condition.Whole range = whole.or(

@@ -144,7 +144,8 @@ final class Judge {
         List<NodeConfig> elsewhere = otherNodes.stream()
                 .filter(node -> !node.region().equals(self.region()))
                 .toList();
-        boolean cannotRebuild = voters.size() <= quorum();
+        // Its partitions' other holders may be away, and turn out to be copies too.
+        boolean cannotRebuild = voters.size() <= quorum() || (quorumIsSound() && judgeLost() instanceof Verdict.Wait);
         return cannotRebuild || !names(elsewhere, DiskReport::getCopied).isEmpty()
                 ? new Verdict.Keep()
                 : new Verdict.Condemn("it is a copy, which may be old");

@@ -24,13 +24,15 @@ import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 
 /** A node's copy of Kafka's metadata log, while Kafka is stopped. */
 record MetadataFiles(Path dir) {
+    static final String SNAPSHOT_SUFFIX = ".checkpoint";
+
     /** More elections than a disk can have missed. */
     private static final int EPOCHS_TO_SKIP = 1000;
 
     /** Whether its snapshots and its log can be read, and reach that offset. */
     boolean holds(long end) throws IOException {
         long reached = 0;
-        for (Segment snapshot : Segment.list(dir, ".checkpoint")) {
+        for (Segment snapshot : Segment.list(dir, SNAPSHOT_SUFFIX)) {
             try (BatchReader reader = new Segment(snapshot.file(), 0).read().skipRest()) {
                 if (!reader.atEnd()) {
                     return false;
@@ -56,7 +58,7 @@ record MetadataFiles(Path dir) {
     /** The last list of voters that can be read, or an empty one. */
     VoterList voters() throws IOException {
         VoterList last = VoterList.getDefaultInstance();
-        for (Segment snapshot : Segment.list(dir, ".checkpoint")) {
+        for (Segment snapshot : Segment.list(dir, SNAPSHOT_SUFFIX)) {
             last = voters(new Segment(snapshot.file(), 0), _ -> snapshot.base() - 1, last);
         }
         for (Segment segment : Segment.list(dir)) {

@@ -15,5 +15,6 @@ record NodeParts(
         Peers peers,
         Health health,
         Syncer syncer,
+        Room room,
         Notes notes,
         Supplier<Testimony> servers) {}

@@ -26,14 +26,12 @@ final class Refusals implements GuardedBroker.Rules {
 
     private final NodeParts node;
     private final EmbeddedKafka kafka;
-    private final Room room;
     private final String controlTopic;
     private final Map<TopicPartition, Refusal> refusals = new ConcurrentHashMap<>();
 
     Refusals(NodeParts node, EmbeddedKafka kafka) {
         this.node = node;
         this.kafka = kafka;
-        room = new Room(node.dir().root().toFile());
         controlTopic = node.layout().name(Topic.CONTROL);
     }
 
@@ -71,7 +69,7 @@ final class Refusals implements GuardedBroker.Rules {
         Room.Use use = partition.topic().equals(controlTopic)
                 ? Room.Use.CONTROL
                 : leading ? Room.Use.LEADING : Room.Use.FOLLOWING;
-        return room.take(bytes, use)
+        return node.room().take(bytes, use)
                 ? Optional.empty()
                 : Optional.of(node.self().name() + " takes no writes, since it is out of disk space");
     }

@@ -59,16 +59,18 @@ final class Scrubber implements AutoCloseable {
 
     private void scrubAll() {
         Map<TopicPartition, Held> held = node.disk().inventory().copies();
-        node.health().forgetUnless(held::containsKey);
-        for (UnifiedLog log : kafka.logs().orElse(List.of())) {
-            Held range = held.get(log.topicPartition());
-            try {
+        node.health()
+                .forgetUnless(partition -> held.containsKey(partition) || partition.equals(MetadataScrub.PARTITION));
+        try {
+            new MetadataScrub(node, kafka, scrubPace).run();
+            for (UnifiedLog log : kafka.logs().orElse(List.of())) {
+                Held range = held.get(log.topicPartition());
                 if (range != null && scrub(log, range.end())) {
                     node.health().repaired(log.topicPartition());
                 }
-            } catch (InterruptedException closing) {
-                return;
             }
+        } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
         }
     }
 

@@ -123,6 +123,18 @@ class JudgeTest {
     }
 
     @Test
+    void aCopyThatNoVoterAccusesIsKeptIfItCouldNotBeRebuilt() {
+        for (int voter = 0; voter < 3; voter++) {
+            hear(voter, running(holders(1)));
+        }
+        assertThat(decide(3, DISK_COPIED, 0)).isInstanceOf(Verdict.Condemn.class);
+        hear(0, running(holders()));
+        assertThat(decide(3, DISK_COPIED, 0)).isInstanceOf(Verdict.Keep.class);
+        hear(1, running(holders()).setWitnessed(TICK + 1));
+        assertThat(decide(3, DISK_COPIED, 0)).isInstanceOf(Verdict.Condemn.class);
+    }
+
+    @Test
     void aDiskIsErasedOnlyWhileEachOfItsPartitionsIsWholeOnASoundOne() {
         hear(1, running(holders(1, 2)));
         assertThat(decide(0, DISK_LOST, FOREVER)).isInstanceOf(Verdict.Wait.class);

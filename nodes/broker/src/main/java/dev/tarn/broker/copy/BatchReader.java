@@ -120,7 +120,7 @@ public final class BatchReader implements Closeable {
     }
 
     /** Where the wrong bytes may begin, once {@link #next} has stopped. If an epoch fell, either batch may be wrong. */
-    Damage damage() {
+    public Damage damage() {
         return epochFell
                 ? new Damage(segment, lastPosition, lastBaseOffset)
                 : new Damage(segment, position, nextOffset);
