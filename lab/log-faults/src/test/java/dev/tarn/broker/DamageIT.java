@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
@@ -19,10 +20,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -186,6 +191,29 @@ class DamageIT {
             samples.get(i).awaitCopiesEqual(saved.get(i));
             samples.get(i).assertReadable("east", 0);
         }
+    }
+
+    /** Node 3 is as it was just before it dropped an unsaved record of a later epoch for the saved one. */
+    @Test
+    @KnownBug(value = "O1", failsWith = "the saved record is kept")
+    void ofTwoHoldersThatHavePartedTheOneWithTheSavedRecordWins() throws Exception {
+        Sample sample = new Sample(cluster, 4, 3, 5);
+        byte[] saved = sample.bytes(4);
+        stopWithNodeThreeAsTheLastLeader(sample);
+        int last = Sample.RECORDS - 1;
+        int epoch = sample.copy(3).epochAt(last) + 1;
+        Path file = sample.segment(3, 2);
+        cut(file, Files.size(file) - saved.length / Sample.RECORDS);
+        MemoryRecords unsaved = MemoryRecords.withRecords(last, Compression.NONE, epoch, new SimpleRecord(new byte[1]));
+        Files.write(file, Utils.toArray(unsaved.buffer()), StandardOpenOption.APPEND);
+        for (int node : new int[] {3, 4, 5}) {
+            forgetFrom(node, sample, last);
+        }
+        cluster.start(3, 4, 5);
+        cluster.awaitReady(3, 4, 5);
+        assertThat(Arrays.equals(sample.bytes(4), saved))
+                .as("the saved record is kept")
+                .isTrue();
     }
 
     private static void forgetFrom(int node, Sample sample, long offset) throws IOException {
