@@ -1,0 +1,17 @@
+# H13: with a region lost, the log and emptied servers wait for each other
+
+**Found by** a tester, a model: report leads.md, from a lead in review.md.
+
+**How it shows.** West is lost, and all other machines restart, the servers with empty disks. The log saves nothing, and said that too
+few servers were up, though they were.
+
+**Cause.** Only the servers can show that neither disk at hand was rolled back past a write that it saved with west ([S13](S13-rollback.md)).
+With their disks gone, the harmless case and the harmful one look the same.
+
+**What changed.** Going on could lose a saved write unseen, so the log still waits for west or for `tarn log override`. It now says
+that the servers have lost their disks.
+
+**Options.** Controllers could keep the notes too. But to stand in for the servers they would have to have every note, and writes
+would then depend on them.
+
+**Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` still shows the wait.

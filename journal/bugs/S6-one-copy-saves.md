@@ -1,0 +1,25 @@
+# S6: one disk saved once another program had lowered a setting
+
+**Found by** a tester, a model: report leads.md, from a lead in review.md.
+
+**How it showed.** With two copies down and `min.insync.replicas=1`, writes were acknowledged from one disk until a controller put
+the setting back. That region's loss took them. In S5 two copies of one region did the same during a move.
+
+**Cause.** Kafka counts copies, up to a number that any program can change, and only a controller mended that afterwards.
+
+**Fix.** Each of Tarn's partitions is a `GuardedPartition`. Its leader takes no append, and takes no record for saved, unless the
+copies in sync are in a majority of the regions that hold the partition. A copy that a move is adding counts among those in sync,
+but its region doesn't raise the majority until the move has ended. Kafka's quorum also elects no copy that is out of sync,
+whether a setting (`CleanElections`) or a command asks for it.
+
+**Options.** Forcing the topic's number still counts copies. A higher number must be obeyed, since Kafka's quorum takes copies for
+whole while a partition is below it. Refusing the change would not cover a topic that has it already.
+
+**Left.** Kafka forgets which copies were last in sync whenever that setting changes. If the one copy in sync is then lost, the
+partition waits for an operator, though another disk has all that was saved. A program that moves all of a partition's copies
+into one region is obeyed, since a cluster that grows from one region looks the same.
+
+**Cost.** None measured. The regions are counted once for each change of a partition's state.
+
+**Test.** `SavingIT.oneRegionSavesNothingByItself` and `neitherASettingNorACommandElectsACopyThatIsBehind`, which both failed before
+the fix. `one_copy_saves_a_write.py` no longer shows it: none of 581 saved writes was on one disk.
