@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftUtil;
@@ -117,13 +118,20 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
 
     /**
      * Gives a node without a vote the announcement that a new leader sends only to voters. On its own it would ask the
-     * silent old leader and a random voter in turn, and could be fenced, though healthy, before it hit a live one.
+     * silent old leader and a random voter in turn, and could be fenced, though healthy, before it hit a live one. And
+     * the voters that it would ask are those of its start, which may all be retired.
      */
     void followLeader(NodeConfig leader, int epoch) {
-        if (epoch() < epoch && !votes()) {
+        if (!votes() && lacksLeaderOf(raft.leaderAndEpoch(), epoch)) {
             var _ = ask(RaftUtil.singletonBeginQuorumEpochRequest(
                     METADATA, clusterId, epoch, KafkaLayout.brokerId(leader), endpoints(leader), self));
         }
+    }
+
+    /** A leader that resigns tells of the next epoch before that has one. */
+    static boolean lacksLeaderOf(LeaderAndEpoch known, int epoch) {
+        return known.epoch() < epoch
+                || (known.epoch() == epoch && known.leaderId().isEmpty());
     }
 
     /**

@@ -104,6 +104,11 @@ final class Roster {
         return withSelf(members.voters());
     }
 
+    /** The same, unless some member is missing for lack of its address. */
+    synchronized Optional<List<NodeConfig>> allWanted() {
+        return Optional.of(wanted()).filter(_ -> members.isComplete());
+    }
+
     List<NodeConfig> members() {
         return withSelf(members.get());
     }

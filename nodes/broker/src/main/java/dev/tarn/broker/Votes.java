@@ -56,8 +56,9 @@ final class Votes implements AutoCloseable {
 
     private void settle(KafkaQuorum quorum) {
         try {
-            Set<NodeConfig> wanted = Set.copyOf(roster.wanted());
             Set<NodeConfig> voters = Set.copyOf(roster.voters());
+            Set<NodeConfig> wanted =
+                    roster.allWanted().<Set<NodeConfig>>map(Set::copyOf).orElse(voters);
             if (!wanted.equals(voters)) {
                 Set<NodeConfig> willing = peers.wantingVotes(Sets.symmetricDifference(wanted, voters));
                 for (boolean more = true; more; ) {

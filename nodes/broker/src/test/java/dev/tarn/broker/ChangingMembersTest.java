@@ -11,6 +11,8 @@ import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
 import dev.tarn.proto.KnownBroker;
+import dev.tarn.proto.LogNode;
+import dev.tarn.proto.Members;
 import dev.tarn.proto.VoterList;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Memberships;
@@ -20,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import org.junit.jupiter.api.Test;
 
 /** Whom a log node counts on while the members change. East has the nodes 0 and 3, and the file gives all six a vote. */
@@ -68,6 +72,26 @@ class ChangingMembersTest {
         roster.follow(Memberships.of(withNodes(3)));
         roster.follow(Memberships.of(cluster));
         assertThat(roster.wanted()).contains(nodes.get(3));
+    }
+
+    @Test
+    void votesStayAsTheyAreWhileAMemberHasNoAddress() {
+        Members.Builder recorded = Memberships.of(withNodes(7)).toBuilder();
+        recorded.getLogNodesBuilderList().forEach(LogNode.Builder::clearHost);
+        roster.follow(recorded.build());
+        assertThat(roster.allWanted()).isEmpty();
+        roster.follow(Memberships.of(withNodes(7)));
+        assertThat(roster.allWanted()).contains(nodes.subList(0, 3));
+    }
+
+    @Test
+    void aNodeThatKnowsOnlyTheEpochIsToldItsLeader() {
+        assertThat(KafkaQuorum.lacksLeaderOf(new LeaderAndEpoch(OptionalInt.empty(), 5), 5))
+                .isTrue();
+        assertThat(KafkaQuorum.lacksLeaderOf(new LeaderAndEpoch(OptionalInt.of(1), 5), 5))
+                .isFalse();
+        assertThat(KafkaQuorum.lacksLeaderOf(new LeaderAndEpoch(OptionalInt.empty(), 6), 5))
+                .isFalse();
     }
 
     @Test

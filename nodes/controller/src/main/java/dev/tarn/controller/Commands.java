@@ -1,5 +1,6 @@
 package dev.tarn.controller;
 
+import com.google.common.collect.Lists;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -8,12 +9,14 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.LogFault;
+import dev.tarn.proto.LogNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -106,6 +109,15 @@ final class Commands {
 
     private CompletableFuture<Command> setMembers(Command command) {
         rehearse(command);
+        List<String> known = Lists.transform(log.state().getMembers().getLogNodesList(), LogNode::getName);
+        for (LogNode node : command.getSetMembers().getLogNodesList()) {
+            if (node.getHost().isEmpty() && !known.contains(node.getName())) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "Running nodes couldn't find " + node.getName()
+                                + ", since this command gives no addresses. Use the tarn command of the cluster's release");
+            }
+        }
         return admin.checkChange(command.getSetMembers()).thenApply(_ -> command);
     }
 

@@ -4,13 +4,18 @@ import static dev.tarn.cli.SmallCluster.on;
 import static dev.tarn.cli.SmallCluster.only;
 import static dev.tarn.cli.SmallCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalCluster;
 import dev.tarn.log.KafkaClients;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.LogNode;
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.ClusterFile;
+import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.status.Overview;
@@ -60,6 +65,11 @@ class LostDuringChangeIT {
                 on(cluster.layout.node("central-gateway-1"), "north", Role.CONTROLLER, 1),
                 on(cluster.layout.node("west-gateway-1"), "north", Role.SERVER, 1)));
         ClusterConfig three = only(four, node -> !node.region().equals("west"));
+        Members.Builder nowhere = Memberships.of(four).toBuilder();
+        nowhere.getLogNodesBuilderList().forEach(LogNode.Builder::clearHost);
+        assertThatThrownBy(client.admin()
+                        .submit(Command.newBuilder().setSetMembers(nowhere).build())::join)
+                .hasMessageContaining("gives no addresses");
         grown = apply(four);
         cluster.tarn.tarn("dataset", "create", "meanwhile", "--bytes");
         soon().during(Duration.ofSeconds(5)).until(() -> cluster.metric(MOVING) > 0);

@@ -61,6 +61,11 @@ public final class LogNodes implements Supplier<List<NodeConfig>> {
         return nodes;
     }
 
+    /** Whether it has the address of every member. An earlier release's command records none. */
+    public synchronized boolean isComplete() {
+        return nodes.stream().filter(node -> find(members, node).isPresent()).count() == members.getLogNodesCount();
+    }
+
     /** Those that should have a vote. */
     public List<NodeConfig> voters() {
         return nodes.stream()
