@@ -255,7 +255,7 @@ class DamageIT {
         Sample.flip(starts, Files.readString(starts).indexOf(line) + line.length() - 2, 3);
         Files.writeString(sample.copy(3).dir().resolve("leader-epoch-checkpoint"), "0\n1\n9 10\n");
         Files.writeString(cluster.files(3).dir().resolve("replication-offset-checkpoint"), "0\nx");
-        cluster.start(3);
+        cluster.startWithoutOtherHolders(3);
         eventually("it leads", () -> cluster.describe(sample.topic).getFirst().leader() != null);
         cluster.start(4, 5);
         cluster.awaitReady(3, 4, 5);

@@ -151,6 +151,13 @@ final class LogCluster implements AutoCloseable {
         call(node, Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance()));
     }
 
+    /** A node doesn't start without the only other holder of a partition, unless an operator says so. */
+    void startWithoutOtherHolders(int node) throws IOException, ExecutionException, InterruptedException {
+        start(node);
+        eventually("it waits for them", () -> health(node).getWaiting().contains("they may hold a later part"));
+        override(node);
+    }
+
     private Reply call(int node, Call.Builder call) throws ExecutionException, InterruptedException {
         try (NettyTransport transport = new NettyTransport(config, 1)) {
             String address = "127.0.0.1:" + config.nodes().get(node).guardPort();

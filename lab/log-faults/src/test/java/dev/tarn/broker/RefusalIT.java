@@ -42,7 +42,7 @@ class RefusalIT {
                     stamp -> stamp.setInventory(Inventory.parse(stamp.getInventory())
                             .with(sample.partition, Optional.empty())
                             .toMessage()));
-            cluster.start(3);
+            cluster.startWithoutOtherHolders(3);
             cluster.awaitReady(3);
 
             // A refusal must outlast a crash.
