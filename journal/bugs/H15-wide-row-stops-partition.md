@@ -14,4 +14,5 @@ again at the upgrade.
 **Cost.** A read of such a row takes a look-up for each part. A delta still has some 50 bytes and two names for each field, so
 several hundred thousand changed fields of one key would again be too many.
 
-**Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. The script has not been run again.
+**Test.** Two cases in `GrownRowsTest`, which were expected to fail before the fix. `wide_row_ends_partition.py` and
+`wide_row_stops_checkpoints.py` no longer show it.

@@ -6,7 +6,7 @@
 
 **Cause.** A version's age was counted in control records, as if all were heartbeats.
 
-**Fix.** It is counted in heartbeats.
+**Fix.** It is counted in heartbeats. Version 0 has no such count, and is still aged by records, but it has no rollback to lose.
 
 **Cost.** None.
 

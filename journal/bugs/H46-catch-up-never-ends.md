@@ -14,4 +14,4 @@ An embedded reader stays paced.
 
 **Cost.** A region that returns takes one chunk at a time for each replica from its peers, however their reads fare.
 
-**Test.** A case in `RebuildTest`, which failed before the fix. The script has not been run again.
+**Test.** A case in `RebuildTest`, which failed before the fix. The tester's script no longer shows it.

@@ -15,4 +15,5 @@ passed those writes.
 **Cost.** A key that was really pushed, and set in that span, reads as absent after expiry, as it did on 0.1.0. The base doesn't
 tell the two apart.
 
-**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. The script has not been run again.
+**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. `upgrade_revives_expired_values.py` no longer
+shows it.
