@@ -8,6 +8,8 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.States;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
@@ -24,31 +26,29 @@ import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that release 0.1.0 founded and filled is taken over by this build. */
-@EnabledIfEnvironmentVariable(named = UpgradeIT.RELEASE, matches = ".+", disabledReason = "It needs a built release")
+/** A cluster that an earlier release founded and filled is taken over by this build. */
 @Tag("long")
-class UpgradeIT {
-    /** The folder with that release's {@code tarn} and {@code lib}. */
-    static final String RELEASE = "TARN_PREVIOUS_RELEASE";
-
+abstract class UpgradeCases {
     private static final int PUSHED_KEYS = 3000;
 
     @TempDir
     Path temp;
 
-    private static JsonNode old(TestCluster cluster, String... args) {
+    /** The folder with that release's {@code tarn} and {@code lib}. */
+    abstract String release();
+
+    final JsonNode old(TestCluster cluster, String... args) {
         ProcessBuilder command = cluster.command(args);
-        command.command().set(0, Path.of(System.getenv(RELEASE), "tarn").toString());
+        command.command().set(0, Path.of(release(), "tarn").toString());
         command.command().add(1, "--json");
         CommandResult result = CommandRunner.run(command, "");
         assertThat(result.exitCode()).as("%s", result).isZero();
         return result.json();
     }
 
-    private static void startOld(TestCluster cluster) {
+    final void startOld(TestCluster cluster) {
         old(cluster, "local", "up", "--dir", cluster.file().getParent().toString());
     }
 
@@ -63,11 +63,14 @@ class UpgradeIT {
         assertThat(answer.get("values")).hasToString("[{\"n\":7,\"text\":\"" + text + "\"}]");
     }
 
-    private static void assertHasAnIdentity(TestCluster cluster) {
+    static void assertUpgraded(TestCluster cluster) {
         try (TarnClient client = TarnClient.connect(cluster.config(), "east")) {
             Awaitility.await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
                 ClusterState state = client.admin().state();
                 assertThat(state.getLogId()).isNotZero();
+                assertThat(States.inFormat(state, ControlFold.FORMAT))
+                        .as("in the newest format")
+                        .isTrue();
                 assertThat(state.getDatasetsMap().values()).isNotEmpty().allMatch(dataset -> dataset.getTopicId() != 0);
             });
         }
@@ -109,7 +112,7 @@ class UpgradeIT {
                 assertThat(saved.get(i).get()).isGreaterThan(10);
                 sessions.get(i).checkAll();
             }
-            assertHasAnIdentity(cluster);
+            assertUpgraded(cluster);
             cluster.tarn("verify", "rows");
             cluster.tarn("verify", "folded");
             assertServes(cluster.tarn("get", "rows", "7"), "second");
