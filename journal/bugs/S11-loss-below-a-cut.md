@@ -11,9 +11,7 @@ grown past the cut again, and the writes that got those offsets were never read.
 regions now report. The halted replicas keep writes and pushes out meanwhile. For some seconds after an override nothing has
 halted yet, so a writer also checks each offset against the cuts that it knew, and reports one below them as unknown.
 
-A second tester, a model, saw that padding also lets a checkpoint be served whose later writes are lost. A checkpoint leaves
-out the keys that were written again after its cut, so those would have had neither write. The acceptance now serves the oldest
-kept version that reads the same, and gives the checkpoint up. If none is kept, only the export has those keys.
+The padding opened W50.
 
 **Options.** Lowering the cuts would make a version's number stand for two cuts, and a checkpoint names offsets within it.
 Padding by the log nodes, before they serve, would also close those seconds; they would have to write batches into their
@@ -22,4 +20,4 @@ copies, and agree on them.
 **Cost.** One small record for each lost offset. After a very large loss the command may time out, and goes on when repeated.
 
 **Test.** `AcceptedLossTest`: `aLossThatPassesACutHidesNoLaterWrite`, `aWriteThatGetsBelowACutBeforeTheHaltIsNotCalledSaved` and
-`aSessionThatSawLostRecordsGoesOn`; `ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint`.
+`aSessionThatSawLostRecordsGoesOn`. All three fail with the fix taken out, and neither script shows the bug any more.
