@@ -18,3 +18,4 @@ past a write would refuse any push within a second of the one before.
 **Cost.** A push as of a time reads about two seconds of its stream.
 
 **Test.** `DoubtfulCutsTest.aCutOfNowIsDatedAfterAllThatItHides` and `aCutIsNeverRaisedPastAWriteFromAfterItsTime`. Both failed before.
+`raised_cut_hides_writes.py` no longer shows it.

@@ -13,3 +13,4 @@ another count. Padding alone isn't enough: nothing records a cut, and a write ma
 can't push as of a cut.
 
 **Test.** `AcceptedLossTest.aCutFromBeforeTheLossIsRefused`.
+It fails with the fix taken out. In `old_cut_hides_writes_after_loss.py` the push is now refused.

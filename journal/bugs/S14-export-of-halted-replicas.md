@@ -18,3 +18,4 @@ the log.
 **Wrong guess.** The first fix left all later writes out, with a note. Writing that export back would have undone them.
 
 **Test.** `LaterWritesTest`, and `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.
+`halted_replicas_cant_be_exported.py` no longer shows it.

@@ -18,3 +18,4 @@ it has followed the new history since.
 **Cost.** After an acceptance each replica appends one heartbeat and reads one record. One that was away needs the log to start.
 
 **Test.** `AcceptedLossTest.aServerThatWasAwayGivesUpTheLostRecordsToo`.
+With the check taken out, its case fails in which the log has grown past the server. `replica_ahead_of_the_log.py` no longer shows it.

@@ -18,3 +18,4 @@ again after a failure changes reads meanwhile, and makes the column a removed on
 see the schema and may write with it. A held push that an operator aborts after it was loaded leaves its columns.
 
 **Test.** `PushSchemasTest`.
+Two of its cases fail with the fix taken out. `failed_push_changes_reads.py` no longer shows it.
