@@ -384,6 +384,7 @@ public final class BrokerNode implements RunningNode {
     @Override
     public void close() {
         closed = true;
+        ticker.expectClose();
         supervisor.close();
         votes.close();
         starter.interrupt();

@@ -25,6 +25,7 @@ final class Ticker implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-tick").daemon().factory());
     private int failures;
+    private volatile boolean closing;
 
     Ticker(Disk disk, LongConsumer tellVoters, UnaryOperator<DiskStamp.Builder> takeStock) {
         this.disk = disk;
@@ -48,13 +49,18 @@ final class Ticker implements AutoCloseable {
             failures = 0;
         } catch (IOException | RuntimeException failure) {
             // A trim or a deletion can get in the way of one.
-            if (++failures == MAX_FAILURES) {
+            if (++failures == MAX_FAILURES && !closing) {
                 LOG.error(
                         "Can't write the disk's stamp. The node ends, since a loss on this disk would go unseen",
                         failure);
                 Runtime.getRuntime().halt(1);
             }
         }
+    }
+
+    /** Ticks go on while Kafka closes its files, and may then fail. */
+    void expectClose() {
+        closing = true;
     }
 
     @Override
