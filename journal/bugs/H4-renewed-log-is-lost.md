@@ -1,0 +1,21 @@
+# H4: running nodes lost a log whose nodes had all been replaced
+
+**Found by** a tester, a model: report leads.md, find 2.
+
+**How it showed.** After each region's log node was replaced by the runbook, pushes failed, and a gateway that had not written yet
+saved nothing.
+
+**Cause.** New Kafka clients, the clock's witnesses and the proofs of ends all used the log nodes of the file that the process
+started with.
+
+**Fix.** The record of the members has each log node's host and port, and `LogNodes` follows it in controllers, servers, clients,
+log nodes and the status page. An earlier release's fold keeps those fields as unknown ones, so no gate is needed. A node that the
+process's own file names keeps the file's address, which may be a proxy's.
+
+**Options.** Reading the file again would miss applications, and a file can be wrong.
+
+**Cost.** An idle producer asks for metadata every 30 s, not every 5 minutes. A Kafka client that hears nothing while all the log
+nodes that it knows are replaced still needs a restart, as does a process that starts from a file with none of the present ones and
+follows no control state, such as a Spark task.
+
+**Test.** `LostDuringChangeIT`, `LogNodesTest`. `running_nodes_lose_the_renewed_log.py` no longer shows it.
