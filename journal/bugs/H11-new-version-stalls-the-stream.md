@@ -16,4 +16,5 @@ processor. It would slow the stream for as long, and wasn't built.
 **Cost.** A version whose background fold is slower than its stream now waits, where it stopped the stream.
 
 **Test.** Two cases in `BacklogTest`, which failed before the fix. The script showed the bug on the old build in one run of one.
-After the fix the fold took 34 s of a server's processor, and no write took over 0.5 s to be read.
+After the fix the fold took 34 s of a server's processor, and no write took over 0.5 s to be read. With two partitions none took
+over 0.3 s.
