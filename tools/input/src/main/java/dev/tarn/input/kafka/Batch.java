@@ -16,16 +16,11 @@ import java.util.List;
 final class Batch {
     private static final long REQUEST_BYTES = Limits.REQUEST_BYTES / 4;
 
-    private final boolean lastWins;
     private final ListMultimap<ByteBuffer, Change> byKey =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
-    /** @param lastWins whether a put or a delete surely undoes its key's earlier writes, which then needn't be sent */
-    Batch(boolean lastWins) {
-        this.lastWins = lastWins;
-    }
-
-    void add(Change change) {
+    /** @param lastWins whether, as a put or a delete, it undoes its key's earlier writes, which then aren't sent */
+    void add(Change change, boolean lastWins) {
         List<Change> ofKey = byKey.get(ByteBuffer.wrap(change.key()));
         if (lastWins && change.kind() == Kind.WHOLE) {
             ofKey.clear();

@@ -132,7 +132,12 @@ public final class Ingest {
                 consumer,
                 new Group(consumer, options.topic, ends, topic::requireSameId, options.confirm),
                 new TopicFeed.Settings(
-                        options.topic, topic.feedName(), ordered, options.rules.id() != null, BATCH_BYTES),
+                        options.topic,
+                        topic.sourceName(),
+                        topic.feedName(),
+                        ordered,
+                        options.rules.id() != null,
+                        BATCH_BYTES),
                 sink);
     }
 

@@ -74,10 +74,18 @@ final class SourceTopic implements AutoCloseable {
                         || !ConsumerConfig.configNames().contains(name)));
     }
 
-    /** Differs between clusters, topics and groups, and for a topic that is made again. */
+    /** Differs between clusters and topics, and for a topic that is made again. */
+    String sourceName() {
+        return shortName("");
+    }
+
+    /** Differs between groups too. */
     String feedName() {
-        String cluster = ask(admin.describeCluster().clusterId());
-        String all = cluster + "/" + topic + "/" + id() + "/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG);
+        return shortName("/" + settings.get(ConsumerConfig.GROUP_ID_CONFIG));
+    }
+
+    private String shortName(String ending) {
+        String all = ask(admin.describeCluster().clusterId()) + "/" + topic + "/" + id() + ending;
         return Long.toUnsignedString(KeyHash.of(all.getBytes(UTF_8)), Character.MAX_RADIX);
     }
 

@@ -79,18 +79,19 @@ final class TopicFeed {
     }
 
     /**
+     * @param source differs from that of any other topic
      * @param name differs from that of any other feed of the dataset
      * @param ordered whether a column decides which write wins
      * @param hasIds whether rows bring their own
      * @param batchBytes it polls until a batch has about so many
      */
-    record Settings(String topic, String name, boolean ordered, boolean hasIds, long batchBytes) {}
+    record Settings(String topic, String source, String name, boolean ordered, boolean hasIds, long batchBytes) {}
 
     private final Consumer<byte[], byte[]> consumer;
     private final Group group;
     private final Sink sink;
     private final Settings settings;
-    private final Batch batch;
+    private final Batch batch = new Batch();
     private final Map<TopicPartition, Progress> assigned = new HashMap<>();
     private final Set<TopicPartition> inBatch = new HashSet<>();
     private final Map<TopicPartition, Long> mustReach = new HashMap<>();
@@ -119,8 +120,6 @@ final class TopicFeed {
         this.group = group;
         this.sink = sink;
         this.settings = settings;
-        // A row with its own id may be a repeat, which must undo nothing.
-        this.batch = new Batch(!settings.ordered && !settings.hasIds);
         consumer.subscribe(List.of(settings.topic), new Rebalances());
     }
 
@@ -218,14 +217,15 @@ final class TopicFeed {
     }
 
     private void add(Change change, int place, ConsumerRecord<byte[], byte[]> message, long pass) {
-        // Rows' own ids outlast a pass, so those of the tombstones between them must too.
-        String feed = pass == Progress.NO_PASS || settings.hasIds
-                ? settings.name + "-" + message.partition()
+        boolean inherited = pass == Progress.NO_PASS;
+        // Rows' own ids outlast a pass and a group, so those of the tombstones between them must too.
+        String feed = inherited || settings.hasIds
+                ? (inherited ? settings.name : settings.source) + "-" + message.partition()
                 : Note.text(pass);
         String row = feed + "-" + message.offset();
         String id;
         // Earlier releases joined a key's sets under the last one's id, so those are all sent anew.
-        if (pass == Progress.NO_PASS && (settings.hasIds || settings.ordered || change.kind() != Kind.SET)) {
+        if (inherited && (settings.hasIds || settings.ordered || change.kind() != Kind.SET)) {
             id = WriteIds.byPlace(row, change, place);
         } else if (change.id() != null) {
             id = change.id();
@@ -233,7 +233,10 @@ final class TopicFeed {
             // A topic that has lost its end gives an offset to another message, but under another epoch.
             id = WriteIds.of(row + "-" + message.leaderEpoch().orElse(0), change);
         }
-        batch.add(change.withId(id));
+        // Among rows with their own ids, any write may be a repeat, which must undo nothing. But earlier releases
+        // never sent the rows before a tombstone, which would now count alone.
+        boolean lastWins = !settings.ordered && (!settings.hasIds || (inherited && change.id() == null));
+        batch.add(change.withId(id), lastWins);
         batchBytes += change.bytes();
     }
 

@@ -114,6 +114,55 @@ class TopicFeedTest {
     }
 
     @Test
+    void anotherGroupsTombstonesAreRepeatsAmongRowsWithIds() {
+        Events world = new Events();
+        world.run();
+        int counted = world.ids.size();
+        world.commits.clear();
+        world.feedName = "another";
+        world.run();
+        assertThat(world.ids).hasSize(counted);
+    }
+
+    @Test
+    void aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut() {
+        Events world = new Events();
+        PARTITIONS.forEach(source -> world.commits.put(
+                source, new OffsetAndMetadata(0, "tarn-2 caught up 0 writing to 50 from 900000 until 920000")));
+        world.run();
+        assertThat(world.ids).contains("feed-0-1-0", "0/2").doesNotContain("0/0");
+    }
+
+    /** Each partition has one key, and rows with ids. Its second message is a tombstone. */
+    private static final class Events extends World {
+        final Set<String> ids = new HashSet<>();
+
+        Events() {
+            super(1, true, true);
+            hasIds = true;
+        }
+
+        @Override
+        public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+            byte[] key = {(byte) message.partition()};
+            return List.of(
+                    message.offset() == 1
+                            ? Change.delete(key)
+                            : Change.put(key, message.value()).withId(message.partition() + "/" + message.offset()));
+        }
+
+        @Override
+        void apply(Change change) {
+            ids.add(change.id());
+        }
+
+        @Override
+        public void write(List<Change> changes, long fromMs, long untilMs) {
+            changes.forEach(this::apply);
+        }
+    }
+
+    @Test
     void aHoleIsAsOldAsTheLastTimeThatAllWasSaved() {
         List<Long> ages = new ArrayList<>();
         Progress progress = new Progress(new Group.Start(new OffsetAndMetadata(10), true, new Note(null, 1_000, null)));
@@ -246,6 +295,8 @@ class TopicFeedTest {
         final long skewMs;
         long nowMs = 1_000_000;
         int stepsBack;
+        String feedName = "feed";
+        boolean hasIds;
 
         World(long seed, boolean keepsNotes, boolean keepsWindows) {
             this.random = new Random(seed);
@@ -261,8 +312,8 @@ class TopicFeedTest {
                     Member member = new Member();
                     Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
                     // Each poll makes a batch.
-                    TopicFeed feed =
-                            new TopicFeed(member, group, new TopicFeed.Settings("t", "feed", false, false, 0), this);
+                    TopicFeed feed = new TopicFeed(
+                            member, group, new TopicFeed.Settings("t", "source", feedName, false, hasIds, 0), this);
                     do {
                         feed.step(ENDS, nowMs());
                     } while (!feed.hasSaved(ENDS));
