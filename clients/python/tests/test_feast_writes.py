@@ -29,10 +29,13 @@ class LaggingGateway:
         self.together = threading.Barrier(concurrent_writes)
         self.lock = threading.Lock()
         self.writes: list[Any] = []
+        self.made_again = False
 
     def __call__(self, request: httpx.Request) -> httpx.Response:
         body = json.loads(request.content)
         seen = json.loads(body.get("session") or "[]")
+        if self.made_again and seen:
+            return httpx.Response(400, json={"code": "INVALID", "message": "The session is another dataset's"})
         if "writes" in body:
             with suppress(threading.BrokenBarrierError):
                 self.together.wait(1)
@@ -91,6 +94,20 @@ def test_a_process_reads_what_all_its_threads_have_just_written(gateway: Lagging
     with ThreadPoolExecutor(2) as threads:
         list(threads.map(store.write, [1, 2], [10, 20]))
     assert store.clicks(1, 2) == [10, 20]
+
+
+def test_a_session_that_is_always_refused_lapses(gateway: LaggingGateway, monkeypatch: pytest.MonkeyPatch) -> None:
+    now = [0.0]
+    monkeypatch.setattr("tarn.feast.time", SimpleNamespace(monotonic=lambda: now[0]))
+    store = Store()
+    store.write(1, 10)
+    gateway.made_again = True
+    for _ in range(2):
+        now[0] += 1700
+        with pytest.raises(tarn.TarnError):
+            store.write(1, 20)
+    now[0] += 1700
+    store.write(1, 30)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")

@@ -109,9 +109,10 @@ class _Link:
             writes.running += 1
         try:
             yield writes.session
+            # A session that only fails must lapse: its dataset may have been made again.
+            writes.ended = time.monotonic()
         finally:
             with self._lock:
-                writes.ended = time.monotonic()
                 writes.running -= 1
 
     def reader(self, name: str) -> Any:
