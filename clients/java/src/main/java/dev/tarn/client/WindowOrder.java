@@ -6,9 +6,9 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,7 +26,7 @@ final class WindowOrder {
     private record Pending(AppendWindow window, CompletableFuture<Void> turn) {}
 
     private static final class Partition {
-        final Queue<Pending> waiting = new ArrayDeque<>();
+        final Deque<Pending> waiting = new ArrayDeque<>();
         /** The log's clock has shown this. */
         long reachedMs = Long.MIN_VALUE;
 
@@ -53,7 +53,8 @@ final class WindowOrder {
             int partition, StreamRecord record, Supplier<CompletableFuture<Log.Saved>> append) {
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
         Pending write = new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, new CompletableFuture<>());
-        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> append.get()
+        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> CompletableFuture.completedFuture(turn)
+                .thenCompose(now -> append.get())
                 .whenComplete((saved, failure) ->
                         judged(line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
         line.waiting.add(write);
@@ -62,6 +63,14 @@ final class WindowOrder {
             var unused = lifetime.bound(write.turn);
         }
         return result;
+    }
+
+    /** Completes once the writes that wait now have had their turn. */
+    synchronized CompletableFuture<Void> sent() {
+        return CompletableFuture.allOf(partitions.values().stream()
+                .filter(line -> !line.waiting.isEmpty())
+                .map(line -> line.waiting.getLast().turn.exceptionally(refused -> null))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private synchronized void advance(Partition line) {

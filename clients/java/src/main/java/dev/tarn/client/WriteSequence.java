@@ -1,5 +1,7 @@
 package dev.tarn.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -28,9 +30,9 @@ public final class WriteSequence implements AutoCloseable {
         this.way = way;
     }
 
-    /** As {@link RawDataset#room}. */
+    /** As {@link RawDataset#room}, and once no write waits for the verdict on an earlier one's window. */
     public CompletableFuture<Void> room() {
-        return writer.room(name);
+        return requireNonNull(way.order()).sent().thenCompose(sent -> writer.room(name));
     }
 
     /** The function encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */

@@ -56,6 +56,17 @@ class WriteSequenceTest {
         assertThat(cluster.loop.nowMs() - startMs).isLessThan(100);
     }
 
+    @Test
+    void thereIsNoRoomWhileWritesWaitForEachOthersWindows() {
+        cluster.await(sequence.writeAsync(dataset -> List.of(put())));
+        for (int i = 0; i < 200; i++) {
+            cluster.await(sequence.room());
+            long nowMs = cluster.loop.nowMs() + i;
+            var unused = sequence.writeAsync(dataset -> List.of(put().within(0, nowMs + 100_000)));
+        }
+        assertThat(taken).hasSizeGreaterThan(190);
+    }
+
     private static Write put() {
         return Write.put(KEY, KEY);
     }
