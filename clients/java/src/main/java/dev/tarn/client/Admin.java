@@ -124,11 +124,19 @@ public final class Admin {
      * exists keeps its settings, and fails with CONFLICT if its key or order differs.
      */
     public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
-        return defineDataset(spec, schemas, found -> {});
+        return define(spec, schemas, found -> {}, true);
     }
 
-    /** The same, with a check that may refuse a dataset that exists, before anything of it is changed. */
-    public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas, Consumer<Dataset> check) {
+    /**
+     * The same, but a dataset that has had these schemas and gone on stays as it is. The check may refuse one that
+     * exists, before anything of it is changed.
+     */
+    public CompletableFuture<Dataset> restoreDataset(DatasetSpec spec, List<String> schemas, Consumer<Dataset> check) {
+        return define(spec, schemas, check, false);
+    }
+
+    private CompletableFuture<Dataset> define(
+            DatasetSpec spec, List<String> schemas, Consumer<Dataset> check, boolean asNewest) {
         // It may find nothing to do, and then no controller checks what it saw.
         CompletableFuture<Dataset> defined = control.current(TarnClient.CONNECT_TIMEOUT_MS)
                 .thenCompose(state -> {
@@ -147,7 +155,7 @@ public final class Admin {
                 });
         for (int i = 0; i < schemas.size(); i++) {
             String schema = schemas.get(i);
-            boolean last = i == schemas.size() - 1;
+            boolean last = asNewest && i == schemas.size() - 1;
             defined = defined.thenCompose(dataset -> {
                 Schemas known = DatasetCodec.of(dataset).schemas();
                 String text = last ? known.asNewest(schema) : schema;

@@ -95,6 +95,46 @@ class BackupIT {
     }
 
     @Test
+    void aPipedBackupIsAsRecentAsTheEndOfItsExport() throws Exception {
+        create("piped", schema(ID, A));
+        write("piped", RecordWrite.put("k", Map.of("a", 1)));
+        create("copy", schema(ID, A));
+        Path out = Files.createDirectory(dir.resolve("out"));
+        Process export = pausedExport("piped", out.resolve("rows.avro"));
+        long resumedMs = System.currentTimeMillis();
+        Signals.send("CONT", export);
+        assertThat(export.waitFor()).isZero();
+
+        Process push = cluster.command("push", "copy", "-")
+                .redirectInput(out.resolve("rows.avro").toFile())
+                .start();
+
+        assertThat(push.waitFor()).isZero();
+        assertThat(States.currentVersion(TarnClient.await(client.admin().describe("copy")))
+                        .getAsOfMs())
+                .isBetween(
+                        resumedMs,
+                        Files.getLastModifiedTime(out.resolve("rows.avro")).toMillis() + 100);
+    }
+
+    @Test
+    void anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema() throws IOException {
+        create("ordered", schema(ID, A), "--order-by", "a");
+        cluster.tarn("write", "ordered", file("gone.jsonl", "{'id':'k','a':10}"), "--delete");
+        CommandResult export = cluster.run("export", "ordered", path("ordered.avro"));
+        assertThat(export.exitCode()).as(export.toString()).isEqualTo(1);
+        assertThat(export.stderr()).contains("the order of 1 delete");
+
+        cluster.tarn("dataset", "save", path("ordered.txt"), "ordered");
+        cluster.tarn("dataset", "schema", "ordered", file("wider.avsc", schema(ID, A, ITEMS)));
+        cluster.tarn("dataset", "restore", path("ordered.txt"));
+        assertThat(TarnClient.await(client.admin().describe("ordered"))
+                        .getSchemasList()
+                        .getLast())
+                .contains("items");
+    }
+
+    @Test
     void aRestoreRefusesOtherSettingsAndGoesOnWithAHistoryOfTheFirstRelease() throws IOException {
         create("other", schema(ID, A), "--ttl", "1d");
         String views = schema(ID, "{'name':'views','type':['null','long'],'default':null}");
@@ -121,16 +161,8 @@ class BackupIT {
         cluster.tarn("dataset", "create", "moving", "--key", "id", "--partitions", "24", "--schema", schema(ID, A));
         cluster.tarn("push", "moving", file("1.jsonl", "{'id':'k','a':1}"));
         Path out = Files.createDirectory(dir.resolve("out"));
-        Process export = cluster.command(
-                        "export", "moving", out.resolve("rows.jsonl").toString())
-                .redirectErrorStream(true)
-                .redirectOutput(dir.resolve("export.log").toFile())
-                .start();
+        Process export = pausedExport("moving", out.resolve("rows.jsonl"));
         try {
-            await().atMost(Duration.ofMinutes(2))
-                    .pollInterval(Duration.ofMillis(1))
-                    .until(() -> out.toFile().list().length > 0);
-            Signals.send("STOP", export);
             cluster.tarn("push", "moving", file("2.jsonl", "{'id':'k','a':2}"));
             cluster.tarn("push", "moving", file("3.jsonl", "{'id':'k','a':3}"));
             Signals.send("CONT", export);
@@ -164,6 +196,19 @@ class BackupIT {
         assertThat(saved.get().exitCode()).as(saved.get().toString()).isEqualTo(1);
         assertThat(saved.get().stderr()).contains("1 of 3 regions");
         assertThat(dir.resolve("alone.txt")).content().contains("alone");
+    }
+
+    /** Stopped once it has begun its file, in a folder that was empty. */
+    private Process pausedExport(String name, Path file) throws Exception {
+        Process export = cluster.command("export", name, file.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("export.log").toFile())
+                .start();
+        await().atMost(Duration.ofMinutes(2))
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> file.getParent().toFile().list().length > 0);
+        Signals.send("STOP", export);
+        return export;
     }
 
     /** Once it has served what the stream holds. */

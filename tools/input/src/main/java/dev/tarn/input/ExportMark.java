@@ -1,7 +1,9 @@
 package dev.tarn.input;
 
+import com.google.common.primitives.Bytes;
 import dev.tarn.proto.Exported;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.avro.file.DataFileReader;
@@ -18,10 +20,22 @@ public final class ExportMark {
         file.setMeta(KEY, exported.toByteArray());
     }
 
-    static Optional<Exported> read(Path file) throws IOException {
-        try (DataFileReader<?> reader = new DataFileReader<>(file.toFile(), new GenericDatumReader<>())) {
+    /** Changes only the time, whose width is fixed, in a file whose header has so many bytes. */
+    public static void replace(Exported old, long asOfMs, Path file, int headerBytes) throws IOException {
+        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+            byte[] header = new byte[headerBytes];
+            out.readFully(header);
+            out.seek(Bytes.indexOf(header, old.toByteArray()));
+            out.write(old.toBuilder().setAsOfMs(asOfMs).build().toByteArray());
+        }
+    }
+
+    static Optional<Exported> read(InputFile file) {
+        try (DataFileReader<?> reader = new DataFileReader<>(file.path().toFile(), new GenericDatumReader<>())) {
             byte[] mark = reader.getMeta(KEY);
             return mark == null ? Optional.empty() : Optional.of(Exported.parseFrom(mark));
+        } catch (IOException | RuntimeException e) {
+            throw Source.unreadable(file.name(), e);
         }
     }
 }

@@ -143,10 +143,28 @@ final class Folders {
 
     private static List<String> names(Path folder) throws IOException {
         try (Stream<Path> listing = Files.list(folder)) {
-            return listing.map(child -> child.getFileName().toString())
-                    .sorted(Comparator.comparing(Folders::padded).thenComparing(Comparator.naturalOrder()))
+            List<String> names = listing.map(child -> child.getFileName().toString())
+                    .sorted()
                     .toList();
+            return areCodes(names)
+                    ? names
+                    : names.stream()
+                            .sorted(Comparator.comparing(Folders::padded))
+                            .toList();
         }
+    }
+
+    /** In names of one length that differ in letters too, such as hex or ULIDs, a run of digits is no number. */
+    private static boolean areCodes(List<String> names) {
+        List<String> data = names.stream()
+                .filter(name -> !name.startsWith(".") && !name.startsWith("_"))
+                .toList();
+        return data.stream().map(String::length).distinct().count() == 1
+                && data.stream()
+                                .map(name -> DIGITS.matcher(name).replaceAll("0"))
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** Spark and Hive don't pad the numbers in folders' names, yet hour=9 comes before hour=10. */

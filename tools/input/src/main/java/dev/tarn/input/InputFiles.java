@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class InputFiles implements AutoCloseable {
     private final List<InputFile> files = new ArrayList<>();
     private final List<Path> copies = new ArrayList<>();
     private long bytes;
+    private boolean open;
 
     /** Lists the files, and reads none. Refuses a path that doesn't exist, and a folder that isn't finished. */
     public InputFiles(List<Path> paths, InputOptions options) {
@@ -51,6 +53,10 @@ public final class InputFiles implements AutoCloseable {
      * @param streaming whether text in a pipe is rather read as it arrives, and so only once
      */
     public InputFiles open(boolean streaming) {
+        if (open) {
+            return this;
+        }
+        open = true;
         String name = "";
         try {
             for (Found file : found) {
@@ -83,22 +89,17 @@ public final class InputFiles implements AutoCloseable {
         return files.stream().allMatch(file -> file.pipe() == null);
     }
 
-    /** If the input is one Avro file that {@code tarn export} wrote, how recent its rows are. */
+    /** Whether it is one file that is whole already, so that opening it waits for nothing. */
+    public boolean isOneFile() {
+        return found.size() == 1 && paths.size() == 1;
+    }
+
+    /** If Avro files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
     public Optional<Exported> exported() {
-        if (found.size() != 1 || paths.size() != 1) {
-            return Optional.empty();
-        }
-        Path file = found.getFirst().path();
-        try {
-            TextStream content = TextStream.of(file);
-            try (InputStream _ = content.text()) {
-                return content.isCompressed() || Format.of(file.toString(), content) != Format.AVRO
-                        ? Optional.empty()
-                        : ExportMark.read(file);
-            }
-        } catch (IOException | RuntimeException e) {
-            throw Source.unreadable(file.toString(), e);
-        }
+        return files.stream()
+                .filter(file -> file.format() == Format.AVRO)
+                .flatMap(file -> ExportMark.read(file).stream())
+                .max(Comparator.comparingLong(Exported::getAsOfMs));
     }
 
     /** Refuses numbered files of which one is missing. */

@@ -64,6 +64,19 @@ class WholeInputTest {
                 .containsExactly("08", "9", "10");
     }
 
+    @Test
+    void listsNamesInHexAsText() throws IOException {
+        List<String> names = List.of("0009.json", "000a.json", "0010.json", "00b2.json");
+        for (String name : names) {
+            Files.writeString(dir.resolve(name), "{}");
+        }
+        Files.createFile(dir.resolve("_SUCCESS"));
+        assertThat(new Folders()
+                        .list(dir).stream()
+                                .map(file -> file.path().getFileName().toString()))
+                .containsExactlyElementsOf(names);
+    }
+
     @ParameterizedTest
     @CsvSource({"first, twice", "caf\u00e9s, UTF-8"})
     void refusesAnAvroMapWhoseEntriesWouldMerge(String key, String cause) throws IOException {

@@ -31,6 +31,7 @@ public final class RowCursor implements AutoCloseable {
     private final @Nullable BaseScan pushed;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
     private long unfinished;
+    private long orderedDeletes;
 
     /** A key and its value. If {@code coded}, that is as a base stores it, perhaps compressed. */
     public record Row(byte[] key, byte[] stored, boolean coded) {}
@@ -96,6 +97,11 @@ public final class RowCursor implements AutoCloseable {
         return unfinished;
     }
 
+    /** The number of keys that it has passed whose deletes keep writes of a lower order out. */
+    public long orderedDeletes() {
+        return orderedDeletes;
+    }
+
     /** A row's whole value. */
     public byte[] value(Row row) {
         return row.coded() ? snapshot.beneath().decode(row.stored()) : row.stored();
@@ -127,9 +133,11 @@ public final class RowCursor implements AutoCloseable {
                 return new Row(entry.key(), value, false);
             }
             Delta delta = reader.delta(entry);
-            if (delta.getChangesCount() > 0
-                    && !Deltas.hasExpired(delta, snapshot.stream().state().clock())) {
+            Delta left = Deltas.hasExpired(delta, snapshot.stream().state().clock()) ? Deltas.expired(delta) : delta;
+            if (left.getChangesCount() > 0) {
                 unfinished++;
+            } else if (left.hasOrder()) {
+                orderedDeletes++;
             }
             return null;
         } catch (TarnException e) {

@@ -171,6 +171,7 @@ final class RowScans {
 
         private static RowPage fill(RowPage.Builder page, RowCursor cursor) {
             long unfinished = cursor.unfinished();
+            long orderedDeletes = cursor.orderedDeletes();
             for (long bytes = 0; bytes < PAGE_BYTES; bytes += ROW_OVERHEAD_BYTES) {
                 try {
                     RowCursor.Row row = cursor.next();
@@ -188,7 +189,9 @@ final class RowScans {
                     bytes += row.key().length;
                 }
             }
-            return page.setUnfinishedKeys(cursor.unfinished() - unfinished).build();
+            return page.setUnfinishedKeys(cursor.unfinished() - unfinished)
+                    .setOrderedDeletes(cursor.orderedDeletes() - orderedDeletes)
+                    .build();
         }
 
         private void close() {

@@ -122,7 +122,7 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private static void restore(Admin admin, Definition definition) {
             DatasetSpec spec = definition.getSpec();
-            Dataset dataset = await(admin.defineDataset(
+            Dataset dataset = await(admin.restoreDataset(
                     spec, acceptedHistory(definition), found -> requireSameSettings(found.getSpec(), spec)));
             if (!dataset.getQuota().equals(definition.getQuota())) {
                 await(admin.setQuota(spec.getName(), definition.getQuota()));

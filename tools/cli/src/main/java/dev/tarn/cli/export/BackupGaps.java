@@ -2,6 +2,7 @@ package dev.tarn.cli.export;
 
 import dev.tarn.cli.Output;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
@@ -17,6 +18,7 @@ final class BackupGaps {
     private final Dataset dataset;
     private final Set<String> removedFields = new ConcurrentSkipListSet<>();
     private final LongAdder unfinished = new LongAdder();
+    private final LongAdder orderedDeletes = new LongAdder();
     private final LongAdder unordered = new LongAdder();
 
     BackupGaps(Dataset dataset) {
@@ -40,14 +42,18 @@ final class BackupGaps {
         }
     }
 
-    void addUnfinished(long keys) {
-        unfinished.add(keys);
+    void addAbsent(RowPage page) {
+        unfinished.add(page.getUnfinishedKeys());
+        orderedDeletes.add(page.getOrderedDeletes());
     }
 
     List<String> list() {
         List<String> gaps = new ArrayList<>();
         if (unfinished.sum() > 0) {
             gaps.add("the updates of " + Output.count(unfinished.sum(), "key") + " without a required field yet");
+        }
+        if (orderedDeletes.sum() > 0) {
+            gaps.add("the order of " + Output.count(orderedDeletes.sum(), "delete") + ", which keeps late writes out");
         }
         if (!removedFields.isEmpty()) {
             gaps.add("the values of the removed fields " + removedFields);

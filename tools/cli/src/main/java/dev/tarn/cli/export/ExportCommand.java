@@ -71,7 +71,7 @@ public final class ExportCommand extends Subcommand {
         Push push = find(dataset, wanted);
         try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age(push, push.getAsOfMs()))) {
             new BatchScan(client, dataset, out).run(push);
-            long rows = out.finish();
+            long rows = out.finish(push.getAsOfMs());
             print(Output.object().put("rows", rows), saved(rows) + ".");
         }
     }
@@ -83,11 +83,8 @@ public final class ExportCommand extends Subcommand {
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
         Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
         Version version = States.currentVersion(dataset);
-        Exported age = age(
-                States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance()),
-                dataset.getStreamed()
-                        ? Math.max(version.getAsOfMs(), System.currentTimeMillis())
-                        : version.getAsOfMs());
+        Exported age =
+                age(States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance()), version.getAsOfMs());
         try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age)) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
@@ -98,7 +95,9 @@ public final class ExportCommand extends Subcommand {
                 }
                 return false;
             }
-            long rows = out.finish();
+            boolean streamed =
+                    client.admin().state().getDatasetsOrDefault(name, dataset).getStreamed();
+            long rows = out.finish(Math.max(version.getAsOfMs(), streamed ? System.currentTimeMillis() : 0));
             long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stateNanos);
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;

@@ -37,6 +37,8 @@ public final class ExportFile implements Closeable {
     private final OutputStream out;
     private final @Nullable AvroRows avroRows;
     private final DataFileWriter<Object> avro = new DataFileWriter<>(new GenericDatumWriter<>());
+    private final Exported age;
+    private int headerBytes;
     private long rows;
 
     /** @param age goes into an Avro file, for the push that restores it */
@@ -49,6 +51,7 @@ public final class ExportFile implements Closeable {
             throw new TarnException(ErrorCode.INVALID, "The dataset has no schema yet, and so no rows");
         }
         this.file = file;
+        this.age = age;
         avroRows = isAvro(file) ? new AvroRows(codec) : null;
         draft = newTemporary();
         OutputStream stored = Files.newOutputStream(draft);
@@ -57,6 +60,7 @@ public final class ExportFile implements Closeable {
         if (avroRows != null) {
             ExportMark.write(age, avro);
             avro.setCodec(CodecFactory.zstandardCodec(ZSTD_LEVEL, true)).create(avroRows.schema(), out);
+            headerBytes = Math.toIntExact(avro.sync());
         }
     }
 
@@ -96,9 +100,12 @@ public final class ExportFile implements Closeable {
         return Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
     }
 
-    /** Returns the number of rows. */
-    public synchronized long finish() throws IOException {
+    /** Returns the number of rows, which may hold writes that were saved until {@code asOfMs}. */
+    public synchronized long finish(long asOfMs) throws IOException {
         closeWriters();
+        if (avroRows != null) {
+            ExportMark.replace(age, asOfMs, draft, headerBytes);
+        }
         try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
             written.force(true);
         }

@@ -202,7 +202,7 @@ public final class ServerScan {
                                 codec,
                                 row.getKey().toByteArray(),
                                 row.getValue().toByteArray()));
-                gaps.addUnfinished(page.getUnfinishedKeys());
+                gaps.addAbsent(page);
                 page.getOversizedKeysList()
                         .forEach(key -> oversizedKeys.add(codec.keys().toJson(key.toByteArray())));
             }

@@ -8,6 +8,7 @@ import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
 import dev.tarn.input.Receiver;
+import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.DuplicateKeyException;
@@ -26,12 +27,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries a push that has begun through to its end, with a thread for each core. */
@@ -55,10 +58,15 @@ public final class FilePush {
         this.notes = notes;
     }
 
+    /** Opens the files. If they are a backup, it aborts the push, which must begin again with the age that this returns. */
+    Optional<Exported> giveWayToBackup(InputFiles files) throws IOException {
+        Optional<Exported> backup = abortingOnFailure(() -> files.open(false).exported());
+        backup.ifPresent(_ -> abort("The input is a backup, so the push began again with its age"));
+        return backup;
+    }
+
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
-        Thread onSignal = new Thread(() -> abort("The push command was stopped"));
-        Runtime.getRuntime().addShutdownHook(onSignal);
-        try {
+        return abortingOnFailure(() -> {
             Input input = new Input(files.open(false), job.dataset());
             try {
                 return push(input, files, options);
@@ -71,6 +79,14 @@ public final class FilePush {
                 notes.accept("The input has new columns or types, which are added to the schema.");
                 return push(wider, files, options);
             }
+        });
+    }
+
+    private <T> T abortingOnFailure(IOSupplier<T> step) throws IOException {
+        Thread onSignal = new Thread(() -> abort("The push command was stopped"));
+        Runtime.getRuntime().addShutdownHook(onSignal);
+        try {
+            return step.get();
         } catch (IOException | RuntimeException e) {
             if (!sealing) {
                 abort(TarnException.from(e).getMessage());

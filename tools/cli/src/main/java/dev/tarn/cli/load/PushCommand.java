@@ -90,11 +90,8 @@ public final class PushCommand extends Subcommand {
         }
         try (files;
                 TarnClient client = connect()) {
-            AsOf time =
-                    asOf != null ? given : files.exported().map(AsOf::exported).orElse(given);
-            PushJob job = await(PushJob.begin(client, name, time, files.listedBytes()));
-            PushResult result =
-                    new FilePush(client.admin(), job, latestBy, compress, this::note).run(files, sealOptions());
+            PushJob job = begin(client, files, given);
+            PushResult result = newPush(client, job).run(files, sealOptions());
             if (trialRegion == null) {
                 report(result);
             } else {
@@ -105,6 +102,32 @@ public final class PushCommand extends Subcommand {
                         RunningPushCommand.onTrial(name, trialRegion, version));
             }
         }
+    }
+
+    private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
+        if (asOf == null && files.isOneFile()) {
+            return beginAt(
+                    client,
+                    files,
+                    files.open(false).exported().map(AsOf::exported).orElse(given));
+        }
+        // A pipe's rows may be as old as this moment, so the cut can't wait for them.
+        PushJob job = beginAt(client, files, given);
+        if (asOf != null || job.dataset().getStreamed()) {
+            return job;
+        }
+        return newPush(client, job)
+                .giveWayToBackup(files)
+                .map(backup -> beginAt(client, files, AsOf.exported(backup)))
+                .orElse(job);
+    }
+
+    private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {
+        return await(PushJob.begin(client, name, time, files.listedBytes()));
+    }
+
+    private FilePush newPush(TarnClient client, PushJob job) {
+        return new FilePush(client.admin(), job, latestBy, compress, this::note);
     }
 
     private AsOf asOf() {
