@@ -23,6 +23,9 @@ Rewriting the survivors' metadata logs with a new list of voters would need no n
 once. Lowering a raised epoch would break a promise that the node may have made. Kafka's own joining is kept only for a rebuilt
 voter, which must also work under a leader of an earlier release.
 
+**Wrong guess.** The stand-in began at epoch 0, which worked in `VotersIT`, where the survivors restart. With the survivors running and the
+lost node their leader, they still named it, and Kafka died on hearing that. It now skips epochs first.
+
 **Cost.** A log node without a vote holds the controller's copy of the metadata too, and listens on `port` + 1. Neither was measured.
 A region lost in the half state stops writes until its nodes are started again.
 

@@ -133,7 +133,7 @@ final class Guard {
                     }
                 }
                 case Verdict.LendVote(String directoryId) -> {
-                    standIn.start(directoryId);
+                    standIn.start(directoryId, lastKnownEpoch(reports));
                     pause("half the voters were lost, and the others are electing a leader with its help", POLL);
                 }
                 case Verdict.Forgotten _ -> standAside();
@@ -207,11 +207,14 @@ final class Guard {
 
     private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
         if (files.votes(disk.stamp())) {
-            files.metadata()
-                    .skipEpochs(reports.values().stream()
-                            .mapToInt(DiskReport::getMetadataEpoch)
-                            .reduce(disk.stamp().getMetadataEpoch(), Math::max));
+            files.metadata().skipEpochs(lastKnownEpoch(reports));
         }
+    }
+
+    private int lastKnownEpoch(Map<NodeConfig, DiskReport> reports) {
+        return reports.values().stream()
+                .mapToInt(DiskReport::getMetadataEpoch)
+                .reduce(disk.stamp().getMetadataEpoch(), Math::max);
     }
 
     private void condemn(String cause, Map<NodeConfig, DiskReport> reports) throws IOException {

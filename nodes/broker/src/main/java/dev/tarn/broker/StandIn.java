@@ -44,7 +44,7 @@ final class StandIn implements AutoCloseable {
     }
 
     /** Does nothing if it runs. */
-    synchronized void start(String directoryId) throws Exception {
+    synchronized void start(String directoryId, int lastKnownEpoch) throws Exception {
         if (kafka != null) {
             return;
         }
@@ -66,6 +66,8 @@ final class StandIn implements AutoCloseable {
         Properties properties = Utils.loadProps(identity);
         properties.setProperty("directory.id", directoryId);
         PropertiesUtils.writePropertiesFile(properties, identity, true);
+        // The others may still take its former self for their leader, and Kafka would die on hearing that.
+        files.metadata().skipEpochs(lastKnownEpoch);
         EmbeddedKafka started = new EmbeddedKafka(
                 BrokerSettings.of(
                         new KafkaLayout(cluster), self, files.dir(), cluster.security(), roster.voters(), false),
