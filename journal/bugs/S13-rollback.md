@@ -13,17 +13,18 @@ log node came back on a snapshot. East and west went on, and the key read as abs
   the other holders answer with lost disks are the servers asked instead. If the holder that is away votes, the node waits before
   its quorum starts (`Guard`), or that holder would find on its return that the log had gone on without it.
 - It is from when all three were in sync, so the disks at hand look just as after the plain loss of central. Before a leader saves
-  without a region, half the servers of each region in sync now put a note on their disks (`Notes`). A node in doubt hears most of
-  its region's servers, and waits if a note is later than the metadata on every disk at hand.
+  without a region, half the servers of each region in sync, or of any majority of regions, now put a note on their disks (`Notes`). A node in
+  doubt hears most servers of its own region and of enough to meet such a majority, and waits if a note is later than the metadata on every disk at hand.
 
 The note is only a place in Kafka's metadata. Unlike "saving without west", as the report proposed, it needs no clearing, and no
 stale one can keep a later start waiting.
 
-**Options.** Always waiting in doubt would make one restart during a region's loss an outage. Notes that are merely tried would add
+**Options.** At first only the regions in sync could keep the note. A tester, a model, then stopped all writes with one dead log node
+and another region drained (`NotesTest`). Always waiting in doubt would make one restart during a region's loss an outage. Notes that are merely tried would add
 nothing, since servers that are up have mostly read the log anyway.
 
 **Cost.** While a region's copy is out of sync, a partition saves nothing after a change of its state until the notes are written.
-That is a round trip and a sync, and for as long as most servers of a region in sync are down. `tarn log override` waives that. A log
+That is a round trip and a sync, and for as long as most servers of two regions are down. `tarn log override` waives that. A log
 node then calls every server of those regions. A restart waits for a holder that is away if no other is at hand. Servers keep a
 new file, `log-note.gz`.
 

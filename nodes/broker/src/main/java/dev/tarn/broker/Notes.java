@@ -1,13 +1,16 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Server;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Transport;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +24,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.image.MetadataImage;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +63,7 @@ final class Notes implements AutoCloseable {
     private final Map<String, Noted> byRegion = new ConcurrentHashMap<>();
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean running = new AtomicBoolean();
+    private volatile Set<String> serverRegions = Set.of();
     private volatile boolean reliedOn;
     private volatile boolean waived;
 
@@ -76,18 +82,28 @@ final class Notes implements AutoCloseable {
         thread.scheduleWithFixedDelay(this::repeat, REPEAT_MS, REPEAT_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Whether each region in sync has a note of metadata that is new enough. If not, the waiter is called back. */
+    /** Whether enough regions have a note of metadata that is new enough. If not, the waiter is called back. */
     boolean cover(Waiter waiter, Predicate<MetadataImage> isNewEnough) {
         reliedOn = true;
-        for (String region : waiter.regionsInSync()) {
-            Noted noted = byRegion.get(region);
-            if (noted == null || !isNewEnough.test(noted.image())) {
-                waiters.add(waiter);
-                schedule(0);
-                return false;
-            }
+        Set<String> having = Maps.filterValues(byRegion, noted -> isNewEnough.test(noted.image()))
+                .keySet();
+        if (isEnough(having, waiter.regionsInSync())) {
+            return true;
         }
-        return true;
+        waiters.add(waiter);
+        schedule(0);
+        return false;
+    }
+
+    /** A node in doubt hears its own region's servers, and those of enough regions to meet any majority. */
+    private boolean isEnough(Set<String> having, Set<String> inSync) {
+        Set<String> all = serverRegions;
+        return having.containsAll(inSync) || Sets.intersection(all, having).size() >= majority(all.size());
+    }
+
+    /** Of fewer than three regions with servers, none can stand in for another. */
+    static int majority(int serverRegions) {
+        return serverRegions < 3 ? serverRegions + 1 : serverRegions / 2 + 1;
     }
 
     /** For an operator: saves go on until the servers answer again. */
@@ -107,11 +123,11 @@ final class Notes implements AutoCloseable {
         try {
             Set<String> regions = new TreeSet<>();
             served.forEach(waiter -> regions.addAll(waiter.regionsInSync()));
-            regions.removeIf(write(regions)::contains);
-            failed = !regions.isEmpty();
+            Set<String> lacking = write(regions);
+            failed = !lacking.isEmpty();
             health.stalled(
                     failed
-                            ? "to save while a region is out of sync, it needs half the servers of " + regions
+                            ? "to save while a region is out of sync, it needs half the servers of " + lacking
                                     + " to write that down"
                             : "");
             waiters.removeAll(served);
@@ -128,7 +144,7 @@ final class Notes implements AutoCloseable {
         }
     }
 
-    /** Returns the regions that have the note. */
+    /** Returns those of the regions that lack the note, unless enough have it. */
     private Set<String> write(Set<String> regions) throws IOException {
         MetadataImage current = placement.get().orElseThrow().image();
         List<Server> all = servers.get();
@@ -137,13 +153,33 @@ final class Notes implements AutoCloseable {
             disk.update(stamp -> Disk.holding(stamp, placement.get().orElseThrow()));
         }
         Noted noted = new Noted(current, of(current.highestOffsetAndEpoch().epoch(), current.offset() + 1));
-        Map<String, CompletableFuture<Boolean>> kept = new HashMap<>();
-        regions.forEach(region -> kept.put(region, send(all, region, noted.note())));
-        boolean allKept = kept.values().stream().allMatch(CompletableFuture::join);
-        kept.values().removeIf(answer -> !answer.join() && !waived);
-        waived &= !allKept;
-        kept.keySet().forEach(region -> byRegion.put(region, noted));
-        return kept.keySet();
+        serverRegions = all.stream().map(Server::getRegion).collect(Collectors.toSet());
+        Set<String> having = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> enough = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = Sets.union(regions, serverRegions).stream()
+                .map(region -> send(all, region, noted.note()).thenAccept(kept -> {
+                    if (kept) {
+                        keep(region, noted);
+                        having.add(region);
+                    }
+                    if (isEnough(having, regions)) {
+                        enough.complete(null);
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(enough, CompletableFuture.allOf(answers)).join();
+        if (enough.isDone()) {
+            waived = false;
+        } else if (waived) {
+            regions.forEach(region -> keep(region, noted));
+        } else {
+            return new TreeSet<>(Sets.difference(regions, having));
+        }
+        return Set.of();
+    }
+
+    private void keep(String region, Noted noted) {
+        byRegion.merge(region, noted, BinaryOperator.maxBy(Comparator.comparing(Noted::note, LogNotes.ORDER)));
     }
 
     static LogNote of(int metadataEpoch, long metadataEnd) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -81,19 +82,33 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
         if (!local.isEmpty() && up.size() <= local.size() / 2) {
             return Optional.of("too few servers of " + region + " are up to show that this disk isn't old");
         }
-        // An empty disk is no witness.
-        long remember = up.stream()
-                .map(reports::get)
-                .filter(report -> report.getControlOffset() > 0)
-                .count();
-        return local.isEmpty() || remember > local.size() / 2
+        return local.isEmpty() || mostRemember(local)
                 ? Optional.empty()
                 : Optional.of("the servers of " + region
                         + " have lost their disks, so nothing shows that this disk isn't old");
     }
 
+    /** An empty disk is no witness. */
+    private boolean mostRemember(List<Server> region) {
+        long witnesses = region.stream()
+                .filter(server -> reports.getOrDefault(server, ServerReport.getDefaultInstance())
+                                .getControlOffset()
+                        > 0)
+                .count();
+        return witnesses > region.size() / 2;
+    }
+
     /** @param atHand the furthest that the metadata on any disk at hand reaches */
     Optional<String> objection(LogNote atHand) {
+        Map<String, List<Server>> regions = servers.stream().collect(Collectors.groupingBy(Server::getRegion));
+        List<String> unheard = regions.keySet().stream()
+                .filter(region -> !mostRemember(regions.get(region)))
+                .sorted()
+                .toList();
+        if (unheard.size() >= Notes.majority(regions.size())) {
+            return Optional.of(
+                    "most servers of " + unheard + " are down or empty, and they may have a note against this disk");
+        }
         return reports.entrySet().stream()
                 .filter(witness -> LogNotes.ORDER.compare(witness.getValue().getLogNote(), atHand) > 0)
                 .findFirst()

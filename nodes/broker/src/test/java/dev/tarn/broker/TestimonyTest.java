@@ -64,6 +64,23 @@ class TestimonyTest {
         assertThat(testimony.objection(Notes.of(5, 100))).isEmpty();
     }
 
+    @Test
+    void enoughRegionsMustBeHeardToMeetAnyMajorityThatHasANote() {
+        List<Server> three = Stream.concat(
+                        servers.stream(),
+                        Stream.of(Server.newBuilder().setRegion("central").build()))
+                .toList();
+        hear(0, 10, 1, 20);
+        hear(1, 10, 1, 20);
+        assertThat(new Testimony(layout, three, reports).objection(Notes.of(1, 1)))
+                .get()
+                .asString()
+                .contains("[central, west]");
+        hear(3, 10, 1, 20);
+        assertThat(new Testimony(layout, three, reports).objection(Notes.of(1, 1)))
+                .isEmpty();
+    }
+
     private void hear(int server, long controlOffset, long dataset, long position) {
         reports.put(
                 servers.get(server),

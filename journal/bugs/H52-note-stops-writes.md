@@ -1,0 +1,19 @@
+# H52: one dead log node stopped all writes while another region's servers were stopped
+
+**Found by** a tester, a model, who attacked the fix of [S13](S13-rollback.md).
+
+**How it showed.** East was drained and its servers were stopped. West's log node died, and no write or command was saved.
+
+**Cause.** Only the servers of the regions in sync could keep the note that the log saves without west.
+
+**Fix.** The servers of any majority of regions may keep it, here central's and west's. A node in doubt hears enough regions to meet any
+such majority.
+
+**Options.** Asking no note of a region whose servers are known to be down would open S13 again, which is just that case.
+
+**Left.** With a whole region lost and most servers of another down, only one region can keep a note. Writes then wait for those
+servers or for `tarn log override`.
+
+**Cost.** A node that starts while a voter is away needs most servers of a second region too.
+
+**Test.** `NotesTest` and `TestimonyTest`.
