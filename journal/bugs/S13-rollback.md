@@ -31,6 +31,10 @@ new file, `log-note.gz`.
 **Left.** Servers of earlier releases keep no note, nor does a region without servers. A rollback together with the destruction of
 the other holder's disk is a loss of two regions' disks.
 
+Two waits for an operator are needless, both found by a tester, a model, by reading. Nodes are stopped in turn, and the last never
+returns: a stamp that recorded a clean stop with each copy's end, together with the notes, would prove the other holder whole. And a
+note's writer is lost within 0.2 s, before any other stamp has that metadata: the metadata logs themselves could be compared.
+
 **Test.** `OldDiskIT.anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync` and `WitnessIT.aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind`,
 which both failed before the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
 refused. A copy that stops that server a moment later passes, with a snapshot of either age.
