@@ -9,10 +9,12 @@ the key read as absent, or as its pushed row.
 padding reached that position without them.
 
 **Fix.** From control format 3 on, the acceptance serves the oldest kept version that reads the same, under a new number, and
-gives up the checkpoints over it. Nothing tells for certain where the loss began, so it always does.
+gives up the checkpoints over it. Kept checkpoints of earlier pushes go too, as the tester saw that a rollback would serve them.
+Nothing tells for certain where the loss began, so it always does.
 
-**Cost.** The checkpoint is made again later. With a canary on trial over a checkpoint, that has to end first.
+**Cost.** The checkpoint is made again later. An earlier push of which only a checkpoint was kept can't be rolled back to. With a canary on trial over a checkpoint, that has to end first.
 
 **What remains.** If the version beneath has been retired, as with `--keep 1`, only the export has those keys.
 
-**Test.** `ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint`, which fails without the fix.
+**Test.** `ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`. Both
+fail without the fix.

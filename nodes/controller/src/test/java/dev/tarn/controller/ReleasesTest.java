@@ -54,6 +54,20 @@ class ReleasesTest {
         }
     }
 
+    private void checkpoint(long id) {
+        cluster.loop.runFor(5_000);
+        run(command()
+                .setBeginPush(BeginPush.newBuilder()
+                        .setPushId(id)
+                        .setTimeMs(cluster.wallMs())
+                        .setCheckpointOf(current().getNumber())));
+        SealPush.Builder seal =
+                SealPush.newBuilder().setPushId(id).setConfirmed(true).addMinPosition(100);
+        seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
+        run(command().setSealPush(seal));
+        until(() -> current().getPushId() == id);
+    }
+
     private void canary(long id, String region) {
         load(id, true);
         run(command().setTryPush(TryPush.newBuilder().setPushId(id).setRegion(region)));
@@ -125,21 +139,23 @@ class ReleasesTest {
     }
 
     @Test
+    void anAcceptedLossLeavesNoCheckpointToRollBackTo() {
+        create(DatasetSpec.newBuilder().setKeep(3));
+        push(101);
+        checkpoint(102);
+        push(103);
+        run(command().setAcceptLoss(Nothing.getDefaultInstance()));
+        assertThat(kept()).containsExactly("1=101", "3=103");
+        run(rollBack());
+        assertThat(name(current())).isEqualTo("4=101");
+    }
+
+    @Test
     void anAcceptedLossGoesBackToTheVersionBeneathACheckpoint() {
         create(DatasetSpec.newBuilder().setKeep(3));
         run(command().setOpenStream(Nothing.getDefaultInstance()));
         push(101, 102);
-        cluster.loop.runFor(5_000);
-        run(command()
-                .setBeginPush(BeginPush.newBuilder()
-                        .setPushId(103)
-                        .setTimeMs(cluster.wallMs())
-                        .setCheckpointOf(2)));
-        SealPush.Builder seal =
-                SealPush.newBuilder().setPushId(103).setConfirmed(true).addMinPosition(100);
-        seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
-        run(command().setSealPush(seal));
-        until(() -> current().getPushId() == 103);
+        checkpoint(103);
 
         for (int losses = 0; losses < 2; losses++) {
             run(command().setAcceptLoss(Nothing.getDefaultInstance()));

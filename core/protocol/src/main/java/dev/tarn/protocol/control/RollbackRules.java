@@ -1,5 +1,6 @@
 package dev.tarn.protocol.control;
 
+import com.google.common.collect.Iterables;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -56,11 +57,12 @@ final class RollbackRules {
 
     /**
      * A checkpoint leaves out the keys that were written again after its cut, and the log may have lost those writes. So
-     * the oldest kept version that reads the same takes the place of the current one.
+     * the oldest kept version that reads the same takes the place of the current one, and none is left to roll back to.
      */
     static void leaveCheckpoints(Dataset.Builder dataset, long offset) {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
         long beneath = pushBeneath(dataset, States.currentVersion(dataset));
+        retireCheckpointsOfOthers(dataset, beneath);
         List<Version> alike = dataset.getVersionsList().stream()
                 .filter(version -> pushBeneath(dataset, version) == beneath)
                 .toList();
@@ -79,6 +81,20 @@ final class RollbackRules {
                 .filter(version -> !version.equals(oldest))
                 .forEach(version ->
                         dataset.removeVersions(dataset.getVersionsList().indexOf(version)));
+        VersionRules.dropUnneeded(dataset);
+    }
+
+    private static void retireCheckpointsOfOthers(Dataset.Builder dataset, long beneath) {
+        for (Version version : List.copyOf(dataset.getVersionsList())) {
+            Push checkpoint = push(dataset, version);
+            if (checkpoint.hasCheckpointOf() && pushBeneath(dataset, version) != beneath) {
+                dataset.removeVersions(Iterables.indexOf(
+                        dataset.getVersionsList(), other -> other.getNumber() == version.getNumber()));
+                dataset.getVersionsBuilderList().stream()
+                        .filter(later -> checkpoint.hasOver() && later.getPreviousPush() == checkpoint.getId())
+                        .forEach(later -> later.setPreviousPush(checkpoint.getOver()));
+            }
+        }
         VersionRules.dropUnneeded(dataset);
     }
 
