@@ -49,7 +49,7 @@ else
 fi
 # Stamped with the start, so that an edit made during the build counts as newer.
 touch $STAMP.new
-rm -rf "${CLI:?}/lib" "${LAB:?}/lib"
+rm -rf "${CLI:?}/lib" "${LAB:?}/lib" $CLI/tarn-cli-*.jar $LAB/tarn-lab-*.jar
 if ! MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
   mvn --quiet --batch-mode --threads 1C --projects lab/commands --also-make -Pdist -Dmaven.test.skip package; then
   echo "tarn: the build failed; Maven's messages are above."
