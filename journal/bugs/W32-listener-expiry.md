@@ -14,3 +14,7 @@ as they now read.
 **Cost.** The stream is read twice, and its expired part once more at each swap.
 
 **Test.** `EmbeddedIT.aListenerHearsOfValuesThatExpire`.
+
+**Later.** The simulation had excused a listener of a dataset with a time to live. Without that excuse, seed 551 of
+`EmbeddedTest` failed: writes that a fast clock had stamped held up the news of all later ones. `Expiries` now sets those aside,
+on the heap, until they are due (`aClockThatWasAheadHoldsUpNoNewsOfExpiry`).

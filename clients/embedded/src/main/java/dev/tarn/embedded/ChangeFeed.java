@@ -109,10 +109,11 @@ final class ChangeFeed implements Runnable {
 
     private void tellSwap(Serving serving) {
         Map<Integer, Expiries> unexpired = new HashMap<>();
+        long ttlMs = serving.view().dataset().getSpec().getTtlMs();
         long[] now = new long[serving.view().partitions()];
         for (int partition : serving.partitions()) {
-            if (serving.view().dataset().getSpec().getTtlMs() > 0) {
-                unexpired.put(partition, pastExpired(serving.held(partition).layers()));
+            if (ttlMs > 0) {
+                unexpired.put(partition, serving.read(partition, layers -> pastExpired(layers, ttlMs)));
             }
             now[partition] = announce(serving, partition, 0);
         }
@@ -122,10 +123,10 @@ final class ChangeFeed implements Runnable {
         told = serving;
     }
 
-    private static Expiries pastExpired(Layers layers) {
-        Expiries expiries = new Expiries(layers.cut());
-        for (int count = 1; count > 0; expiries.drop(count)) {
-            count = expiries.peek(layers.stream()).size();
+    private static Expiries pastExpired(Layers layers, long ttlMs) {
+        Expiries expiries = new Expiries(layers.cut(), ttlMs);
+        while (!expiries.peek(layers.stream()).isEmpty()) {
+            expiries.drop();
         }
         return expiries;
     }
@@ -139,8 +140,8 @@ final class ChangeFeed implements Runnable {
     }
 
     private boolean tellChanges(Serving serving, int partition) {
-        Layers layers = serving.held(partition).layers();
-        FeedChunk chunk = layers.stream().readFeed(positions[partition], CHUNK_BYTES);
+        FeedChunk chunk =
+                serving.read(partition, layers -> layers.stream().readFeed(positions[partition], CHUNK_BYTES));
         if (chunk == null) {
             return false;
         }
@@ -154,12 +155,12 @@ final class ChangeFeed implements Runnable {
         if (due == null) {
             return false;
         }
-        List<byte[]> keys = due.peek(serving.held(partition).layers().stream());
+        List<byte[]> keys = serving.read(partition, layers -> due.peek(layers.stream()));
         if (keys.isEmpty()) {
             return false;
         }
         tellKeys(serving, partition, keys);
-        due.drop(keys.size());
+        due.drop();
         return true;
     }
 
@@ -172,7 +173,8 @@ final class ChangeFeed implements Runnable {
         long bytes = 0;
         long shownAt = 0;
         for (byte[] key : keys) {
-            RowReader.Resolved row = seen.add(ByteBuffer.wrap(key)) ? read(reader, key) : null;
+            RowReader.Resolved row =
+                    seen.add(ByteBuffer.wrap(key)) ? serving.read(partition, _ -> read(reader, key)) : null;
             if (row != null) {
                 byte[] value = row.value();
                 rows.add(new Row(dataset, key, value));

@@ -5,10 +5,14 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Freshness;
+import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.store.Lookup;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version that a reader answers from, in all the partitions that it holds. Any thread may read it.
@@ -72,6 +76,20 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
                     ErrorCode.UNAVAILABLE, "Partition " + partition + " doesn't hold version " + version + " now");
         }
         return held;
+    }
+
+    /** Damage that it meets is copied again, and is UNAVAILABLE until then. */
+    <T extends @Nullable Object> T read(int partition, Function<Layers, T> reading) {
+        Replica replica = view.replica(partition);
+        try {
+            return reading.apply(held(partition).layers());
+        } catch (TarnException e) {
+            if (replica == null || e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            replica.reportDamage(e instanceof Lookup.Failed lookup ? lookup.damagedBase() : null, e.getMessage());
+            throw new TarnException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")

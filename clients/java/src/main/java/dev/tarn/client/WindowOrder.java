@@ -53,8 +53,7 @@ final class WindowOrder {
             int partition, StreamRecord record, Supplier<CompletableFuture<Log.Saved>> append) {
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
         Pending write = new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, new CompletableFuture<>());
-        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> CompletableFuture.completedFuture(turn)
-                .thenCompose(now -> append.get())
+        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> append.get()
                 .whenComplete((saved, failure) ->
                         judged(line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
         line.waiting.add(write);

@@ -33,6 +33,15 @@ class EmbeddedTest {
     }
 
     @Test
+    void aClockThatWasAheadHoldsUpNoNewsOfExpiry() {
+        Schedules.check(1, 3, _ -> Shape.PLAIN.withTtl(2_000), simulation -> {
+            ready(simulation, "east");
+            simulation.faults.skewLogClock(50_000, 3_000);
+            simulation.runFor(8_000);
+        });
+    }
+
+    @Test
     void everyScheduleKeepsThePromises() {
         LongAdder localReads = new LongAdder();
         long schedules = Long.getLong("simulation.schedules", 2_000) / 5;
@@ -65,6 +74,17 @@ class EmbeddedTest {
             case 1 -> application.disk.flipByte();
             default -> simulation.faults.crash(application, world.pick(List.of(SimDisk.Fate.values())), forMs);
         }
+    }
+
+    @Test
+    void damageThatOnlyAListenerMeetsIsRepaired() {
+        play(simulation -> {
+            SimApplication application = ready(simulation, "east");
+            for (int flips = 0; flips < 200; flips++) {
+                application.disk.flipByte();
+                simulation.runFor(50);
+            }
+        });
     }
 
     @Test

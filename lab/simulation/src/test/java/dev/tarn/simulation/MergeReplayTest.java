@@ -113,7 +113,7 @@ class MergeReplayTest {
                 Write write = someWrite();
                 byte[] record = encode(key, write).toByteArray();
                 sent.put(ByteString.copyFrom(record), write);
-                var unused = client().log().append(Topic.stream(dataset()), 0, record);
+                var _ = client().log().append(Topic.stream(dataset()), 0, record);
                 long gapMs = world.random.nextLong(800) + (untilRest == 0 ? 2_500 : 0);
                 world.scheduler.after(gapMs, () -> writeOften(key, untilRest - 1));
             }
@@ -175,8 +175,7 @@ class MergeReplayTest {
                     .mapToObj(key -> Integer.toString(key).getBytes(UTF_8))
                     .toArray(byte[][]::new);
             if (server.process() != null) {
-                var unused = server.get(
-                                new GetRequest(dataset().getId(), version.getNumber(), all, new long[KEYS], 0, null))
+                var _ = server.get(new GetRequest(dataset().getId(), version.getNumber(), all, new long[KEYS], 0, null))
                         .thenAccept(reply -> world.scheduler.after(0, () -> check(version, reply)));
             }
         }

@@ -136,8 +136,7 @@ final class SimApplication extends SimNode {
             return Optional.of(this + " is " + status);
         }
         Optional<Map<Long, Answer>> rows = readHere();
-        // Expiry is no write, so a listener doesn't hear of it.
-        return rows.isPresent() && (world.shape.ttlMs() > 0 || rows.get().equals(life().mirror().rows))
+        return rows.isPresent() && rows.get().equals(life().mirror().rows)
                 ? Optional.empty()
                 : Optional.of(this + " reads " + rows + ", and its listener has " + life().mirror().rows);
     }

@@ -135,6 +135,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         tryCompleteDelayedRequests();
     }
 
+    @SuppressWarnings("ReferenceEquality") // Kafka replaces both whole.
     private Spread spread() {
         PartitionState inSync = partitionState();
         AssignmentState copies = assignmentState();

@@ -8,8 +8,11 @@ import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 
@@ -17,39 +20,61 @@ import java.util.Set;
 public final class Expiries {
     private static final Set<Kind> EXPIRING = EnumSet.of(Kind.EXPIRING_PUT, Kind.UPDATE);
     private static final int CHUNK_BYTES = 256 << 10;
+    private static final int MOST_KEYS = 1_000;
 
     /** The delta has only the write's offset and its time. */
     private record Due(byte[] key, Delta delta) {}
 
     private final Queue<Due> next = new ArrayDeque<>();
+    /** Stamped by a clock that has since gone back. They would hold up the later writes, which expire first. */
+    private final Queue<Due> postdated =
+            new PriorityQueue<>(Comparator.comparingLong(due -> due.delta.getExpiresAtMs()));
+
+    private final List<byte[]> expired = new ArrayList<>();
+    private final long ttlMs;
     private long position;
 
-    public Expiries(long from) {
+    public Expiries(long from, long ttlMs) {
         position = from;
+        this.ttlMs = ttlMs;
     }
 
     /** The keys of the next writes that have expired, if any. Later writes may have renewed them. */
     public List<byte[]> peek(StreamStore stream) {
+        while (expired.size() < MOST_KEYS
+                && !postdated.isEmpty()
+                && Deltas.hasExpired(postdated.element().delta, stream.state().clock())) {
+            expired.add(postdated.remove().key);
+        }
+        while (expired.size() < MOST_KEYS && hasNext(stream)) {
+            LogClock clock = stream.state().clock();
+            Delta write = next.element().delta;
+            if (Deltas.hasExpired(write, clock)) {
+                expired.add(next.remove().key);
+            } else if (write.getExpiresAtMs() - ttlMs > clock.latestMs()) {
+                postdated.add(next.remove());
+            } else {
+                break;
+            }
+        }
+        return List.copyOf(expired);
+    }
+
+    /** Moves past those. */
+    public void drop() {
+        expired.clear();
+    }
+
+    private boolean hasNext(StreamStore stream) {
         while (next.isEmpty()) {
             FeedChunk chunk = stream.readFeed(stream.nextWith(EXPIRING, position), CHUNK_BYTES);
             if (chunk == null) {
-                return List.of();
+                return false;
             }
             chunk.entries(EXPIRING).forEach(this::add);
             position = chunk.to();
         }
-        LogClock clock = stream.state().clock();
-        return next.stream()
-                .takeWhile(due -> Deltas.hasExpired(due.delta, clock))
-                .map(Due::key)
-                .toList();
-    }
-
-    /** Moves past so many of those. */
-    public void drop(int count) {
-        for (int i = 0; i < count; i++) {
-            next.remove();
-        }
+        return true;
     }
 
     private void add(StreamEntry entry) {

@@ -149,11 +149,7 @@ final class CheckedAnswers {
     }
 
     private void refuseAsDamaged(Held held, @Nullable Base base) {
-        if (base == null) {
-            held.replica().reportCorrupt(DAMAGED);
-        } else {
-            held.replica().reportDamage(base, DAMAGED);
-        }
+        held.replica().reportDamage(base, DAMAGED);
         refuse();
     }
 

@@ -92,9 +92,13 @@ public final class Replica {
         }
     }
 
-    /** Has one base discarded and copied again. Versions that don't need it are served meanwhile. */
-    public void reportDamage(Base base, String cause) {
-        onDamage.accept(new Damage(this, base, cause));
+    /** Has a base, or with null the stream store, copied again. Versions that don't need it are served meanwhile. */
+    public void reportDamage(@Nullable Base base, String cause) {
+        if (base == null) {
+            reportCorrupt(cause);
+        } else {
+            onDamage.accept(new Damage(this, base, cause));
+        }
     }
 
     public Freshness freshness() {
