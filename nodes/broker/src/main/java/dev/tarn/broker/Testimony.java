@@ -101,8 +101,9 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
     /** @param atHand the furthest that the metadata on any disk at hand reaches */
     Optional<String> objection(LogNote atHand) {
         Map<String, List<Server>> regions = servers.stream().collect(Collectors.groupingBy(Server::getRegion));
-        List<String> unheard = regions.keySet().stream()
-                .filter(region -> !mostRemember(regions.get(region)))
+        List<String> unheard = regions.entrySet().stream()
+                .filter(region -> !mostRemember(region.getValue()))
+                .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
         if (unheard.size() >= Notes.majority(regions.size())) {
