@@ -5,6 +5,7 @@ import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Call;
@@ -17,6 +18,7 @@ import dev.tarn.proto.LogFault;
 import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Quota;
+import dev.tarn.proto.Reply;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.StateUpdate;
 import dev.tarn.proto.SyncState;
@@ -25,8 +27,10 @@ import dev.tarn.protocol.control.Lineage;
 import dev.tarn.protocol.control.Snapshots;
 import dev.tarn.protocol.control.StateFollower;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.runtime.Transport;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What controllers and their followers do when the log is not what it was. */
@@ -184,6 +188,33 @@ class IdentityTest {
         StateFollower upgraded = new StateFollower(cluster.loop, cluster, () -> List.of("east-c0:1"), partial);
         upgraded.start();
         cluster.loop.runUntil(5_000, () -> upgraded.state().containsDatasets("ordered"));
+    }
+
+    @Test
+    void aNewLogsEmptyStateWinsNoRaceAgainstASlowServer() {
+        FakeCluster old = new FakeCluster();
+        old.run(CREATE);
+        old.loop.runFor(1_000);
+        Call first = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder().setPosition(Lineage.position(ControlFold.EMPTY)))
+                .build();
+        Reply servers = old.join(old.call("east-s0:1", first, 1_000));
+        FakeCluster anew = new FakeCluster();
+        // Both logs have one id here, so only being further on keeps its state from being replaced.
+        anew.loop.runFor(20_000);
+        Transport transport = Reflection.newProxy(Transport.class, (_, method, args) -> {
+            if (!args[0].equals("slow")) {
+                return method.invoke(anew, args);
+            }
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            anew.loop.schedule(1_000, () -> reply.complete(servers));
+            return reply;
+        });
+        StateFollower client =
+                new StateFollower(anew.loop, transport, () -> List.of("slow", "east-c0:1"), ControlFold.EMPTY);
+        client.start();
+        anew.loop.runFor(1_200);
+        assertThat(client.state().getDatasetsMap()).containsKey(FakeCluster.DATASET);
     }
 
     @Test

@@ -22,6 +22,7 @@ import dev.tarn.proto.LogFault;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.testing.CommandResult;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -240,7 +241,9 @@ class LostLogIT {
             cluster.tarn.local().kill(cluster.nodes(Role.SERVER));
             cluster.launch(cluster.nodes(Role.SERVER));
             for (LocalNode server : cluster.nodes(Role.SERVER)) {
-                soon().until(() -> server.metrics().isPresent());
+                // Its metrics are up before its port is, and a client that it refuses would ask a controller.
+                soon().untilAsserted(() ->
+                        new Socket(server.config().host(), server.config().port()).close());
             }
             assertServedWithoutWrites("different logs");
         }

@@ -178,12 +178,14 @@ public final class StateFollower implements AutoCloseable {
             return;
         }
         int number = polls;
-        sync(all.get(rank), 0).thenAccept(fresh -> {
-            if (fresh && number == polls) {
-                source = all.get(rank);
-                poll();
-            }
-        });
+        // A state without datasets may be that of a log which was founded anew, so it must not overtake a server's.
+        sync(all.get(rank), 0, update -> Snapshots.stateAfter(update).getDatasetsCount() > 0)
+                .thenAccept(fresh -> {
+                    if (fresh && number == polls) {
+                        source = all.get(rank);
+                        poll();
+                    }
+                });
         loop.schedule(STAGGER_MS, () -> raceForFirstState(rank + 1));
     }
 
@@ -252,6 +254,10 @@ public final class StateFollower implements AutoCloseable {
 
     /** Applies a source's answer, and completes on the loop with whether the source is fresh. */
     private CompletableFuture<Boolean> sync(String address, int waitMs) {
+        return sync(address, waitMs, update -> true);
+    }
+
+    private CompletableFuture<Boolean> sync(String address, int waitMs, Predicate<StateUpdate> wanted) {
         long sentMs = loop.nowMs();
         Call call = Call.newBuilder()
                 .setSyncState(SyncState.newBuilder()
@@ -266,7 +272,7 @@ public final class StateFollower implements AutoCloseable {
                             if (failure != null) {
                                 throw TarnException.from(failure);
                             }
-                            return apply(reply.getStateUpdate(), sentMs);
+                            return wanted.test(reply.getStateUpdate()) && apply(reply.getStateUpdate(), sentMs);
                         },
                         loop)
                 .whenComplete((fresh, failure) -> {
