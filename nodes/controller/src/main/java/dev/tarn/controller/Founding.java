@@ -39,15 +39,10 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
 
     private CompletableFuture<Topic> found(ClusterState held) {
         return signOfEarlierLog(held)
-                .thenCompose(sign -> {
+                .thenAccept(sign -> {
                     if (sign.isPresent()) {
                         throw new TarnException(ErrorCode.CONFLICT, "The control log is gone, though " + sign.get());
                     }
-                    return admin.checkMembers(members).whenComplete((_, failure) -> {
-                        if (failure != null && TarnException.from(failure).code() == ErrorCode.CONFLICT) {
-                            refusal.complete(TarnException.from(failure).getMessage());
-                        }
-                    });
                 })
                 .thenCompose(_ -> admin.create(Topic.CONTROL, 1))
                 .thenApply(Topic.CONTROL::withIdentity)
@@ -78,7 +73,21 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
         return admin.topics()
                 .thenCompose(topics -> topics.stream().anyMatch(topic -> topic.kind() != Topic.Kind.CONTROL)
                         ? completedFuture(Optional.of("the topics of its datasets are there"))
-                        : witnesses.ask().thenApply(Founding::sign));
+                        : witnesses.ask().thenCompose(this::checkFile).thenApply(Founding::sign));
+    }
+
+    /** Before it waits for more servers, since a wrong file may list the wrong ones. */
+    private CompletableFuture<Witnesses.Survey> checkFile(Witnesses.Survey servers) {
+        if (!servers.holders().isEmpty()) {
+            return completedFuture(servers);
+        }
+        return admin.checkMembers(members)
+                .whenComplete((_, failure) -> {
+                    if (failure != null && TarnException.from(failure).code() == ErrorCode.CONFLICT) {
+                        refusal.complete(TarnException.from(failure).getMessage());
+                    }
+                })
+                .thenApply(_ -> servers);
     }
 
     static Optional<String> sign(Witnesses.Survey servers) {
