@@ -27,6 +27,8 @@ final class ServedConnection extends Frames.Reader {
     private static final int STALL_LIMIT_S = 30;
 
     private static final int MAX_UNSENT_BYTES = 32 << 20;
+    /** For requests that were let in already. It is higher, so that the largest reply doesn't cost the next its place. */
+    private static final int MAX_UNSENT_BYTES_ONCE_ADMITTED = Frames.MAX_BODY_BYTES;
 
     private static final Reply SHED =
             Frames.toReply(new TarnException(ErrorCode.OVERLOADED, "The server has more reads than it can finish"));
@@ -85,9 +87,7 @@ final class ServedConnection extends Frames.Reader {
         reading = true;
         Exchange exchange = new Exchange(context, id);
         try {
-            if (context.channel().bytesBeforeWritable() > MAX_UNSENT_BYTES) {
-                throw new TarnException(ErrorCode.OVERLOADED, "Too many replies are waiting to be read");
-            }
+            checkUnsent(context, MAX_UNSENT_BYTES);
             switch (type) {
                 case Frames.GET -> {
                     // A connection's first request always passes, so that busy ones can't starve a quiet one.
@@ -102,6 +102,12 @@ final class ServedConnection extends Frames.Reader {
             }
         } catch (RuntimeException e) {
             exchange.fail(TarnException.from(e));
+        }
+    }
+
+    private static void checkUnsent(ChannelHandlerContext context, int maxBytes) {
+        if (context.channel().bytesBeforeWritable() > maxBytes) {
+            throw new TarnException(ErrorCode.OVERLOADED, "Too many replies are waiting to be read");
         }
     }
 
@@ -189,6 +195,8 @@ final class ServedConnection extends Frames.Reader {
 
         @Override
         public ByteBuf allocate(int bytes) {
+            // Reads that were set aside may all have arrived before the first reply was made.
+            checkUnsent(context, MAX_UNSENT_BYTES_ONCE_ADMITTED);
             ByteBuf out = reserve(bytes);
             start = Frames.begin(out, Frames.GET, id);
             return out;

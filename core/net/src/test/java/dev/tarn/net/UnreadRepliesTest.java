@@ -3,7 +3,6 @@ package dev.tarn.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
@@ -28,7 +27,6 @@ class UnreadRepliesTest {
 
     /** A server sets large reads aside, so all may have arrived before the first reply is made. */
     @Test
-    @KnownBug(value = "H20", failsWith = "bytes of replies to a caller that doesn't read")
     void readsThatWereSetAsideTakeBoundedMemory() throws IOException {
         List<GetService.Exchange> setAside = new CopyOnWriteArrayList<>();
         var services = new RpcServer.Services(

@@ -13,7 +13,10 @@ public interface GetService {
 
     /** Takes one reply or one failure, from any thread. */
     interface Exchange {
-        /** A buffer with room for this many bytes after its writer index. Reply with it, or release it. */
+        /**
+         * A buffer with room for this many bytes after its writer index. Reply with it, or release it. Throws OVERLOADED
+         * if the caller leaves too many replies unread.
+         */
         ByteBuf allocate(int bytes);
 
         void reply(ByteBuf allocated);
