@@ -4,9 +4,15 @@
 
 **How it showed.** Plain writes waited 29.5 s behind the dataset's first write with an id, though they need only the log.
 
-**Cause, as reported.** `WriteQueue.decide` waits for an unprepared first batch with no regard to `PATIENCE_MS`, until its
+**Cause.** `WriteQueue.decide` waits for an unprepared first batch with no regard to `PATIENCE_MS`, until its
 command times out.
 
-**Open.** No fix has been tried.
+**Fix.** A batch that still needs a controller after the queue's 10 s is refused, if batches that need only the log wait
+behind it. Alone it waits its 30 s as before.
 
-**Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong` is expected to fail.
+**Options.** Letting later batches pass would end the wait altogether, but would have to compare their keys with those of
+every batch that they pass, or a key's writes would change their order.
+
+**Cost.** Plain writes still wait up to 10 s behind such a batch.
+
+**Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, which failed before the fix.

@@ -70,6 +70,7 @@ final class WriteQueue {
         final Batch batch;
         final long bytes;
         final long sinceMs;
+        final boolean ready;
         final CompletableFuture<WriteResult> result = new CompletableFuture<>();
         /** Only the loop touches it. */
         @Nullable
@@ -79,6 +80,7 @@ final class WriteQueue {
             this.batch = batch;
             this.bytes = bytes;
             this.sinceMs = sinceMs;
+            ready = batch.isReady();
         }
     }
 
@@ -92,6 +94,8 @@ final class WriteQueue {
         Deque<Waiter> waiters = new ArrayDeque<>();
         long sentBytes;
         long waitingBytes;
+        /** Those that need only the log. */
+        int readyWaiters;
         /** Stays true until the last waiter has been sent, so that no newcomer passes it. */
         boolean advancing;
 
@@ -186,6 +190,7 @@ final class WriteQueue {
         }
         Waiter waiter = new Waiter(batch, bytes, loop.nowMs());
         lane.waiters.add(waiter);
+        lane.readyWaiters += waiter.ready ? 1 : 0;
         lane.waitingBytes += bytes;
         waitingBytes += bytes;
         if (!lane.advancing) {
@@ -239,7 +244,13 @@ final class WriteQueue {
             return Step.GONE;
         }
         if (!prepared.isDone()) {
-            return Step.WAIT;
+            if (lane.readyWaiters == 0 || loop.nowMs() - first.sinceMs < PATIENCE_MS) {
+                return Step.WAIT;
+            }
+            // They can't pass it, or a key's writes would change their order.
+            prepared.completeExceptionally(new TarnException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nothing was written: the write needs a controller, none answered in time, and others waited"));
         }
         boolean failed = prepared.isCompletedExceptionally();
         boolean shedsBacklog = isShedding(lane) && lane.waiters.size() > 1;
@@ -248,6 +259,7 @@ final class WriteQueue {
                         && fits(lane, prepared.join())
                         && !couldOvertake(lane, first.batch, prepared.join()))) {
             lane.waiters.remove();
+            lane.readyWaiters -= first.ready ? 1 : 0;
             lane.waitingBytes -= first.bytes;
             waitingBytes -= first.bytes;
             if (!failed) {
@@ -336,6 +348,7 @@ final class WriteQueue {
             dropped.add(lane.waiters);
             lane.waiters = new ArrayDeque<>();
             lane.waitingBytes = 0;
+            lane.readyWaiters = 0;
         }
         tidy(lane);
     }

@@ -2,27 +2,48 @@ package dev.tarn.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.log.Topic;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WriteStallTest {
     private static final Write PUT = Write.put(new byte[] {1}, new byte[] {1});
+    private static final Write FIRST_ID = Write.delete(new byte[] {2}).withId("first");
 
     private final FakeCluster cluster = new FakeCluster();
+    private final RawDataset dataset;
 
-    @Test
-    @KnownBug(value = "H32", failsWith = "the plain write")
-    void aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong() {
+    WriteStallTest() {
         cluster.change(state -> state.setLogId(1));
-        RawDataset dataset = cluster.connect().raw("d");
+        dataset = cluster.connect().raw("d");
         cluster.await(dataset.writeAsync(List.of(PUT))).requireSaved();
         cluster.nodes("controller").forEach(node -> node.silent = true);
-        dataset.writeAsync(List.of(Write.delete(new byte[] {2}).withId("first")));
+    }
+
+    @Test
+    void aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong() {
+        var withIds = List.of(dataset.writeAsync(List.of(FIRST_ID)), dataset.writeAsync(List.of(FIRST_ID)));
         var plain = dataset.writeAsync(List.of(PUT));
 
         cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
 
         assertThat(plain).as("the plain write").isCompletedWithValueMatching(WriteResult::saved);
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+        cluster.loop.runFor(60_000);
+        assertThat(withIds).allMatch(write -> write.join().outcome() == WriteResult.Outcome.REFUSED);
+        assertThat(cluster.await(cluster.log.endOffsets(Topic.stream(1), FakeCluster.PARTITIONS)))
+                .as("records by partition")
+                .containsOnly(0L, 2L)
+                .containsOnlyOnce(2L);
+    }
+
+    @Test
+    void oneThatHoldsUpNobodyWaitsForAController() {
+        var withId = dataset.writeAsync(List.of(FIRST_ID));
+        cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
+
+        cluster.nodes("controller").forEach(node -> node.silent = false);
+
+        cluster.await(withId).requireSaved();
     }
 }
