@@ -5,9 +5,17 @@
 **How it showed.** With a lasting I/O error on one leader's base, the push had not ended after 311 s, and `tarn status` named
 no trouble.
 
-**Cause, as reported.** `BasePuller.review` follows the stream's leader whether or not its base grows, and `ReplicaWatch`
+**Cause.** `BasePuller.review` follows the stream's leader whether or not its base grows, and `ReplicaWatch`
 sees only replicas that don't serve or are out of room.
 
-**Open.** No fix has been tried.
+**Fix.** Once the manifest is in, a follower knows that blocks are missing. If it gets none for 10 s, other than for its own
+budget, it reads the batch log itself, and turns back to its leader if that gives none either. A base that can't be opened is
+named as the replica's trouble.
 
-**Test.** `SickReplicaTest.aSickLeaderHoldsUpNoPush` is expected to fail. With a sick follower it passes.
+**Options.** Before the manifest, a slow pusher looks the same as a sick leader. Giving up the lead would disturb a stream
+that is sound. An embedded reader has no right to the log, and takes a donor once the push is served.
+
+**Cost.** Such a push takes 10 s more, and the followers load it only after the seal. If a leader is merely that slow, its
+followers read the log too.
+
+**Test.** `SickReplicaTest.aSickLeaderHoldsUpNoPush`, which failed before the fix.

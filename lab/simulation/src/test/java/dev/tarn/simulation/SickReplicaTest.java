@@ -2,7 +2,6 @@ package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 /** One replica of nine can't store a push, though its stream goes on. */
 class SickReplicaTest {
     @Test
-    @KnownBug(value = "H28", failsWith = "the push, after two minutes")
     void aSickLeaderHoldsUpNoPush() {
         pushWithASickReplica(0);
     }
@@ -56,9 +54,9 @@ class SickReplicaTest {
                     .thenCompose(_ -> writer.finish())
                     .thenCompose(result -> job.seal(List.of(result)))
                     .thenCompose(_ -> job.awaitDone());
-            scheduler.runFor(120_000);
+            scheduler.runFor(30_000);
 
-            assertThat(done).as("the push, after two minutes").isCompleted();
+            assertThat(done).as("the push, after half a minute").isCompleted();
         }
     }
 

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class BasePuller {
     private static final long REVIEW_MS = 200;
     private static final long SURVEY_MS = 2_000;
+    /** Outlasts a failover of the log, so that a slow leader doesn't send all its followers there. */
+    private static final long STALLED_MS = 10_000;
 
     private final HostedReplica replica;
     private final Host host;
@@ -40,6 +42,10 @@ final class BasePuller {
     private @Nullable Source source;
     private Search search = Search.DUE;
     private long nextSearchMs;
+    private boolean inStep;
+    private boolean bypassesLeader;
+    private long reviewedPosition = -1;
+    private long progressedMs;
 
     /** For a donor, which a base that is late for its push takes before any other source. */
     private enum Search {
@@ -85,10 +91,29 @@ final class BasePuller {
             }
         }
         switch (replica.state()) {
-            case ReplicaState.Following(PeerReader leader) -> take(new Source.Leader(leader.latest()));
+            case ReplicaState.Following(PeerReader leader) -> {
+                changeIfStalled();
+                take(bypassesLeader ? new Source.TheLog() : new Source.Leader(leader.latest()));
+            }
             case ReplicaState.Leading _ -> take(new Source.TheLog());
             default -> {}
         }
+    }
+
+    /**
+     * A leader whose stream goes on may still be unable to store a push. Once the manifest shows that blocks are missing,
+     * a follower that gets none turns to the log, and back if that gives none either.
+     */
+    private void changeIfStalled() {
+        boolean awaited = hosted.push().hasManifest() && States.running(hosted.push()) && !host.embedded();
+        if (!awaited || base.position() != reviewedPosition) {
+            reviewedPosition = base.position();
+            progressedMs = host.nowMs();
+        } else if (!inStep && host.nowMs() - progressedMs >= STALLED_MS) {
+            progressedMs = host.nowMs();
+            bypassesLeader = !bypassesLeader;
+        }
+        bypassesLeader &= awaited;
     }
 
     private void findDonor() {
@@ -122,6 +147,7 @@ final class BasePuller {
 
     private void stopReading() {
         reading.stop();
+        inStep = false;
         reading = activity.child();
         if (cursor != null) {
             cursor.close();
@@ -224,6 +250,7 @@ final class BasePuller {
 
     private void budgeted(Count from, Supplier<CompletableFuture<BaseFeed>> step, Consumer<BaseFeed> next) {
         Activity by = reading;
+        inStep = true;
         by.when(
                 host.inbound()
                         .run(
@@ -233,6 +260,7 @@ final class BasePuller {
                                 () -> by.start(step),
                                 BaseFeed::getSerializedSize),
                 feed -> {
+                    inStep = false;
                     host.count(from, feed.getSerializedSize());
                     hosted.sealIfComplete();
                     if (!by.stopped()) {

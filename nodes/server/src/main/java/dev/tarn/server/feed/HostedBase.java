@@ -83,6 +83,7 @@ final class HostedBase {
                         stage = Stage.FAILED;
                         replica.halt(Halt.because(cause.getMessage()));
                     } else {
+                        replica.troubles().note("can't open a base", cause.getMessage());
                         activity.after(RETRY_MS, () -> open(anew));
                     }
                 });
