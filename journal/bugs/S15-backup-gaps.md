@@ -20,3 +20,4 @@ every consumer of a dataset that once removed a column. A mixed row is taken to 
 
 **Test.** `BackupIT.anExportNamesWhatARestoreWouldLackAndWritesTheRest` and
 `aRestoreRefusesOtherSettingsAndGoesOnWithAHistoryOfTheFirstRelease`.
+`aBackupKeepsARemovedField` is expected to fail.

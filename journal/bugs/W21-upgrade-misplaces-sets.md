@@ -15,5 +15,6 @@ has upgraded, but not a wrong sum that its checkpoint holds. **The late addition
 
 **Cost.** A look-up of the name for each set under a later schema.
 
-**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. The late addition has no test.
+**Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. For the late addition, a case in
+`ControlFoldTest` is expected to fail.
 `upgrade_misplaces_renamed_sets.py` no longer shows it.

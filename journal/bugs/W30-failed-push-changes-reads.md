@@ -19,3 +19,4 @@ see the schema and may write with it. A held push that an operator aborts after 
 
 **Test.** `PushSchemasTest`.
 Two of its cases fail with the fix taken out. `failed_push_changes_reads.py` no longer shows it.
+Its case for the aborted held push is expected to fail.

@@ -18,3 +18,4 @@ Nothing tells for certain where the loss began, so it always does.
 
 **Test.** `ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`. Both
 fail without the fix.
+`noLossIsAcceptedUnderACheckpointThatNeedsTheLostWrites`, for a retired version, is expected to fail.

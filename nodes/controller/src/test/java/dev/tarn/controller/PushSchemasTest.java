@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.CreateDataset;
@@ -85,6 +86,15 @@ class PushSchemasTest {
         begin(1, "new");
         load(1, true);
         assertThat(shown()).containsExactly("n", "new");
+    }
+
+    @Test
+    @KnownBug(value = "W30", failsWith = "the columns after the abort")
+    void aHeldPushThatIsAbortedTakesItsColumnsAway() {
+        begin(1, "new");
+        load(1, true);
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        assertThat(shown()).as("the columns after the abort").containsExactly("n");
     }
 
     @Test

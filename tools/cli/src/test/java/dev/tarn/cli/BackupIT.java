@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
+import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.config.Role;
@@ -68,6 +69,26 @@ class BackupIT {
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(value = "S15", failsWith = "the restored row")
+    void aBackupKeepsARemovedField() throws IOException {
+        String both = schema(ID, A, "{'name':'b','type':['null','long'],'default':null}");
+        create("removed", both);
+        write("removed", RecordWrite.put("k", Map.of("a", 1, "b", 2)));
+        cluster.tarn("dataset", "schema", "removed", file("one.avsc", schema(ID, A)));
+        cluster.tarn("dataset", "save", path("datasets.txt"), "removed");
+        cluster.tarn("export", "removed", path("removed.avro"), "--confirm");
+        cluster.tarn("dataset", "delete", "removed", "--confirm");
+
+        cluster.tarn("dataset", "restore", path("datasets.txt"));
+        cluster.tarn("push", "removed", path("removed.avro"));
+        cluster.tarn("dataset", "schema", "removed", file("both.avsc", both));
+
+        assertThat(cluster.tarn("get", "removed", "k").at("/values/0").toString())
+                .as("the restored row")
+                .isEqualTo("{\"a\":1,\"b\":2}");
     }
 
     @Test

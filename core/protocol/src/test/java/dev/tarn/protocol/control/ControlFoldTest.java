@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.BeginPush;
@@ -69,6 +70,20 @@ class ControlFoldTest {
         run(command().setSetReplicas(Limits.REPLICAS));
         assertThatThrownBy(() -> run(command().setSetReplicas(replicas))).hasMessageContaining("3 to 21 replicas");
         assertThat(States.replicas(dataset().getSpec())).isEqualTo(Limits.REPLICAS);
+    }
+
+    @Test
+    @KnownBug(value = "W21", failsWith = "the time of the first event that counts")
+    void aPushOfTheFirstFormatHoldsTheEventsBeforeItsTimeAfterTheUpgrade() {
+        run(begin(1, 100, 10));
+        finish(1);
+
+        fold(ControlFold.record(Found.newBuilder().setLogId(1).build()));
+
+        assertThat(States.inFormat(state, ControlFold.FORMAT)).isTrue();
+        assertThat(dataset().getPushes(0).getEventsFromMs())
+                .as("the time of the first event that counts")
+                .isEqualTo(100);
     }
 
     @Test
