@@ -22,3 +22,4 @@ all.
 refused.
 
 **Test.** `UnreadRepliesTest`, in which one connection took 256 MiB before the fix.
+`crowd_of_large_reads.py` and `paused_reader_fills_server.py` each passed in one run; the second rests on a race.

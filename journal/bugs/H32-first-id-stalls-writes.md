@@ -16,3 +16,4 @@ every batch that they pass, or a key's writes would change their order.
 **Cost.** Plain writes still wait up to 10 s behind such a batch.
 
 **Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, which failed before the fix.
+`one_id_stalls_all_writes.py` no longer shows it.
