@@ -14,4 +14,4 @@ that the servers have lost their disks.
 **Options.** Controllers could keep the notes too. But to stand in for the servers they would have to have every note, and writes
 would then depend on them.
 
-**Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` still shows the wait.
+**Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.

@@ -16,4 +16,4 @@ servers or for `tarn log override`.
 
 **Cost.** A node that starts while a voter is away needs most servers of a second region too.
 
-**Test.** `NotesTest` and `TestimonyTest`.
+**Test.** `NotesTest`, which fails without the fix, and `TestimonyTest`. The tester's script no longer shows it.
