@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `LargeRequestsTest.arrowColumnsTakeMemoryInProportionToTheReply`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

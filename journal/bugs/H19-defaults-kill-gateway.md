@@ -14,3 +14,5 @@ event loops and the client's queue.
 **Cost.** None.
 
 **Test.** `LargeRequestsTest.aWriteIsRefusedWhileItsRowsAreEncoded`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

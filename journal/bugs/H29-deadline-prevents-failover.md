@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_callers_with_deadlines_leave_a_frozen_gateway`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

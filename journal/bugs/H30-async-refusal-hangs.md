@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_write_moves_on_from_a_connection_that_ends_before_it_is_used`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

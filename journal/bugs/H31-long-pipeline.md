@@ -14,3 +14,5 @@ until the connection is closed after 30 s.
 **Cost.** None.
 
 **Test.** `LargeRequestsTest.aPipelineMayBeSentWholeBeforeAnyReplyIsRead`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

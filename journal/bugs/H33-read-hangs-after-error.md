@@ -12,3 +12,5 @@
 **Cost.** None.
 
 **Test.** `CallersTest.aReadEndsAfterAnError`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@
 **Cost.** One more future for each embedded read.
 
 **Test.** `EmbeddedIT.aReadThatMustWaitIsRefusedOnTheClientsOwnThread`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

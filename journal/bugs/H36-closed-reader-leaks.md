@@ -13,3 +13,5 @@
 **Cost.** Two operations on a shared deque for each embedded read. Not timed.
 
 **Test.** `EmbeddedIT.aClosedReaderFreesItsDirectoryAndItsMemoryEvenIfItIsHeldUp`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

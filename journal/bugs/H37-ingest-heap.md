@@ -13,3 +13,5 @@
 **Cost.** More polls. Not timed.
 
 **Test.** `IngestPositionIT.aTopicThatCompressesWellNeedsNoLargeHeap`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

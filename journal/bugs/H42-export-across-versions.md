@@ -13,3 +13,5 @@
 **Cost.** An export that takes longer than a version is kept still fails, after three tries.
 
 **Test.** `BackupIT.anExportStartsOverWhenItsVersionIsRetired`.
+
+**Rerun.** A copy of its script, in which the export may start over and must then be whole, passes.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_a_session_that_is_always_refused_lapses`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -14,3 +14,5 @@ grew until a write missed its window.
 **Cost.** Such a sequence still saves one write for each round trip and partition.
 
 **Test.** `WriteSequenceTest.thereIsNoRoomWhileWritesWaitForEachOthersWindows`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

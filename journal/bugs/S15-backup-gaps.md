@@ -21,3 +21,5 @@ every consumer of a dataset that once removed a column. A mixed row is taken to 
 **Test.** `BackupIT.anExportNamesWhatARestoreWouldLackAndWritesTheRest` and
 `aRestoreRefusesOtherSettingsAndGoesOnWithAHistoryOfTheFirstRelease`.
 `aBackupKeepsARemovedField` is expected to fail.
+
+**Rerun.** Its scripts expect an export that ends well. Copies that accept a named gap pass. They are weaker: the data is still not kept.

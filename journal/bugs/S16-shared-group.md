@@ -16,3 +16,5 @@ still end well with only its own partitions, as any member of a group does; its 
 **Cost.** One more question to Kafka after each rebalance.
 
 **Test.** `IngestPositionIT.aGroupFeedsOnlyOneDataset`.
+
+**Rerun.** A feed now stops where the script expects it to run. A copy that accepts such a stop, with its cause, passes.

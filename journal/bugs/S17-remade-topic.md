@@ -18,3 +18,5 @@ messages were applied and can't be undone.
 **Cost.** One `describeTopics` for each batch. Not timed.
 
 **Test.** `IngestPositionIT.stopsWhenItsTopicIsMadeAgain` and `stopsWhereTheTopicHasLostWhatItRead`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -14,3 +14,5 @@ partition gets an offset with the first commit, and the setting is fixed.
 **Cost.** None.
 
 **Test.** `IngestPositionIT.stopsWhereMessagesHaveExpiredWhateverItsSettingsAndInANewPartitionToo`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

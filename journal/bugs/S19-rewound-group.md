@@ -17,3 +17,5 @@ its old ids.
 
 **Test.** `IngestPositionIT.messagesThatTheGroupIsMovedBackToCountAgain`;
 `TopicFeedTest.finishesAnEarlierReleasesBatchUnderItsIdsAndRewritesItsNote` for the upgrade.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

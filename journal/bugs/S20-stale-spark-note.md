@@ -14,3 +14,5 @@ Notes that no longer match are dropped, and the batch is written. If it adds or 
 **Cost.** A read of one small file, one more empty file and two more listings for each batch.
 
 **Test.** `BatchNotesTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -16,3 +16,5 @@ it settles for any server's state.
 **Cost.** A bad message waits about a second, and for as long as the controllers or the log are away.
 
 **Test.** `ScreenTest` and `RowWritesTest.takesQuotedIntegersAsAmountsItemsAndADeletesOrder`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

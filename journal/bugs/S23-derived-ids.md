@@ -14,3 +14,5 @@ write that the options are about keeps the plain id.
 **Cost.** A `tarn write --id` that adds or appends can't be repeated by another release.
 
 **Test.** `RowWritesTest.noTwoWritesOfRowsWithDifferentIdsShareAnId`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -17,3 +17,5 @@ within a batch went too: a sequence keeps the order.
 all sent. A restart after 10 minutes needs the read right. Not timed.
 
 **Test.** `TopicFeedTest.noPutCountsAgainOverWhatAnotherWriterHasDoneSince`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -15,3 +15,5 @@ it.
 **Cost.** With `--keys`, message keys are no longer checked against the rows.
 
 **Test.** `MessageDecoderTest.aStrayMessageGetsNoDeleteSkipped`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -16,3 +16,5 @@ backup would leave it to the operator.
 **Cost.** A restore from a pipe or several files leaves an aborted push in `tarn versions`.
 
 **Test.** `BackupIT.aPipedBackupIsAsRecentAsTheEndOfItsExport`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

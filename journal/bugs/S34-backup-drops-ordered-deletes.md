@@ -13,3 +13,5 @@
 **Cost.** The backup of an ordered dataset with deletes needs `--confirm`.
 
 **Test.** `BackupIT.anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema`.
+
+**Rerun.** Its script stops at the export, which names the delete and exits with 1. No copy of it was run.

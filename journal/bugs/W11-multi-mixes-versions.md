@@ -13,3 +13,5 @@
 **Cost.** Such a transaction fetches whole rows.
 
 **Test.** `RedisAnswersTest.aTransactionWithAScoreReadsOneVersion`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

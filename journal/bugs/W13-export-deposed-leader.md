@@ -15,3 +15,5 @@ heartbeats.
 **Cost.** An export waits for a heartbeat, usually about a second.
 
 **Test.** `BackupIT.aRegionThatIsAloneSaysHowOldItsBackupMayBe`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -14,3 +14,5 @@ age is in the export's lag, and `dataset save` exits with 1 if most regions didn
 **Cost.** About a second, and 8 s with the controllers down.
 
 **Test.** `BackupIT.aRegionThatIsAloneSaysHowOldItsBackupMayBe`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

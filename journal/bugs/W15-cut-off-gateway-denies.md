@@ -15,3 +15,5 @@ as an answer is in steady state, and for the first 5 s of a cut it can be wrong.
 **Cost.** With the controllers down, a missing dataset and a define give `UNAVAILABLE`. A define takes about a second more.
 
 **Test.** `AdminAnswersTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

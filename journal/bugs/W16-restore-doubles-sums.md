@@ -16,3 +16,5 @@ for the earlier group misses one that Kafka has forgotten.
 **Cost.** A first `--add` feed over a push needs `--from-beginning`.
 
 **Test.** `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -14,3 +14,5 @@ otherwise counts the other driver's attempts as earlier ones. Only lower batches
 **Cost.** One listing for each attempt.
 
 **Test.** `BatchNotesTest.aDriverThatWasReplacedMakesNoAttempt`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

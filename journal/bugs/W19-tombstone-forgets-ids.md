@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `IngestPositionIT.rowsWithIdsAndTheirTombstonesCountOnceInOneBatchAndInAReplay`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

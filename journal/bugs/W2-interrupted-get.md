@@ -14,3 +14,5 @@ the new key's value.
 **Cost.** A copy of each key.
 
 **Test.** `CallersTest.aKeyThatIsUsedAgainChangesNoRead`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

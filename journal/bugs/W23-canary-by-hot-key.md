@@ -11,3 +11,5 @@
 **Cost.** Reads on both sides of a swap don't share.
 
 **Test.** `CallersTest.aHotKeySharesNoCanaryWithAReadThatHasNotSeenIt`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -11,3 +11,5 @@
 **Cost.** As W2.
 
 **Test.** `CallersTest.aListThatIsUsedAgainChangesNoRead`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -15,3 +15,5 @@ that is too early for the same one.
 **Cost.** A sequence's first write to a partition with a window goes alone.
 
 **Test.** `WriteSequenceTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@
 **Cost.** Text that is padded with NULs needs another format.
 
 **Test.** `WholeInputTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -12,3 +12,5 @@ up; that server is now down in the state too.
 **Cost.** `verify` fails in the seconds between a server's death and its being marked down.
 
 **Test.** `AdminAnswersTest.verifyNamesTheLiveServersThatItCantReach`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

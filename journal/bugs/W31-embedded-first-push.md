@@ -13,3 +13,5 @@
 **Cost.** A fleet's reads reach the servers while a first push loads.
 
 **Test.** `EmbeddedIT.pushedKeysAreNotAbsentWhileAFirstPushLoads`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -18,3 +18,5 @@ as they now read.
 **Later.** The simulation had excused a listener of a dataset with a time to live. Without that excuse, seed 551 of
 `EmbeddedTest` failed: writes that a fast clock had stamped held up the news of all later ones. `Expiries` now sets those aside,
 on the heap, until they are due (`aClockThatWasAheadHoldsUpNoNewsOfExpiry`).
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `ServerDiskLockTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -15,3 +15,5 @@ drops the time of creation.
 **Fixed: the threads.** A view's session is made under a lock before the write, and kept while any write runs (see W45). Its test
 passes now. **Still open: the late row.** The order column is one 64-bit number, the event time in microseconds, so it has no room
 for `created_timestamp`; the views that exist are ordered by it already.
+
+**Rerun.** The script of the threads no longer shows it.

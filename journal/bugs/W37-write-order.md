@@ -11,3 +11,5 @@
 **Cost.** One more cell is encoded for each row of an ordered dataset.
 
 **Test.** `RowWritesTest.refusesARowWhoseOrderIsNotANumber` and `WholeInputTest.listsAFoldersNumbersInTheirOrder`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

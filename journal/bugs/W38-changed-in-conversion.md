@@ -16,3 +16,5 @@ text.
 **Cost.** Such Avro files are read by the slower reader. Not timed.
 
 **Test.** `WholeInputTest`, and two cases in `test_client.py`.
+
+**Rerun.** Two scripts no longer show it. The third stops at the refused map; a copy that accepts the refusal passes, and nobody else has checked that copy.

@@ -13,3 +13,5 @@
 **Cost.** Such a folder needs `--confirm`.
 
 **Test.** `WholeInputTest.refusesAFolderThatLacksItsFirstParts`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

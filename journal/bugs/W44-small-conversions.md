@@ -13,3 +13,5 @@ integer stays one.
 **Cost.** One small process at each start.
 
 **Test.** `LauncherIT`, and two cases of `WholeInputTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

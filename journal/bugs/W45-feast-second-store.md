@@ -13,3 +13,5 @@
 **Cost.** That client lasts as long as the process.
 
 **Test.** `test_feast_writes.py`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

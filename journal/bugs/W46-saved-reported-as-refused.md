@@ -14,3 +14,5 @@ response.
 **Cost.** None.
 
 **Test.** `test_a_farewell_after_an_answer_is_not_taken_for_it`.
+
+**Rerun.** Its script was not run again.

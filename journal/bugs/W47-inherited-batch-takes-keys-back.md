@@ -12,3 +12,5 @@ rest were repeats.
 **Cost.** None.
 
 **Test.** `TopicFeedTest.aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -14,3 +14,5 @@ counters in hex.
 **Cost.** None.
 
 **Test.** `WholeInputTest.listsNamesInHexAsText`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.
