@@ -1,18 +1,18 @@
-# O2: `log override` gives up more than the disks lack
+# O2: `log override` gave up more than the disks lacked
 
-**Found by** a tester, a model: report leads.md, as a lead. It is open.
+**Found by** a tester, a model: report leads.md, as a lead. Another met it while testing W50.
 
-**How it shows.** Three copies of a stream were cut to 21, 41 and 61 records, and all log nodes were started. After the override
-the log went on from 41.
+**How it showed.** Three copies of a stream were cut to 21, 41 and 61 records. After the override the log went on from 41. In
+another run, with copies of equal length, the stream came back empty.
 
-**Cause.** The node with 61 didn't wait with the other two, most likely as Kafka no longer counted on its copy.
-`Repairs.settle` sets such a damaged copy aside at once, to be fetched again, before anyone knows that the others have less.
+**Cause.** There were four ways, found by reading. Each holder went on with what it could read itself, and Kafka elected any. A
+node that Kafka didn't count on set its short copy aside at once. Repairs run twice after an override, and the second run set a
+whole copy aside if a peer still claimed its old end. And a copy that was behind one node's could be replaced by another's
+shorter one.
 
-By reading, there are two more ways. Repairs run twice after an override, and the second run sets a whole copy aside if a peer
-still claims its old end. And a copy that is behind one node's can be replaced by another node's shorter one. The first would
-explain the two halts that leads.md and servers.md couldn't, but neither was reproduced.
+**Fix.** A copy that lacks only its end keeps its start. A node that gives up an end first takes what each other copy at hand can
+read beyond its own. A copy that is merely behind is never set aside, and is replaced only from the node that it is behind.
 
-**Tried.** A node that gives up a copy's end first took what each other copy could read beyond its own, and a copy that was
-merely behind was never set aside. With three copies of different lengths the log still went on from the second longest, so that
-was not kept. The next step is for a node that Kafka doesn't count on to keep the readable start of a copy that lacks only its
-end.
+**Wrong guess.** The first fix left out the node that Kafka didn't count on, and the test still failed.
+
+**Test.** `OverrideIT`.

@@ -7,6 +7,7 @@ import dev.tarn.broker.copy.CopyWriter;
 import dev.tarn.broker.copy.Damage;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
+import dev.tarn.broker.copy.Tail;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;
@@ -95,9 +96,12 @@ final class Repairs {
             if (condition instanceof Condition.Damaged(Damage damage)
                     && patch(node, copy, damage, OptionalInt.empty())) {
                 node.copies().inspect(partition);
+            } else if (vouched && condition instanceof Condition.EndMissing && !isHolder(partition)) {
+                // Kafka fetches the rest. Until then the holders may have even less.
+                strikeOff(partition);
             } else if (!vouched || !isHolder(partition)) {
                 setAside(partition);
-            } else if (!placement.get().isFenced() || !(replace(copy) || giveUp(partition))) {
+            } else if (!placement.get().isFenced() || !(replace(copy, condition) || giveUp(copy, condition))) {
                 return false;
             }
         }
@@ -139,11 +143,15 @@ final class Repairs {
         node.copies().inspect(partition);
     }
 
-    private boolean replace(Copy copy) throws IOException, InterruptedException {
+    private boolean replace(Copy copy, Condition condition) throws IOException, InterruptedException {
         boolean overridden = node.dir().isOverridden();
         long savedEnd =
                 node.disk().inventory().get(copy.partition()).map(Held::end).orElse(0L);
         for (NodeConfig source : node.peers().among(overridden ? copy.replicas() : copy.holders())) {
+            if (overridden && condition instanceof Condition.Behind(String further) && !further.equals(source.name())) {
+                // It may have less than this copy.
+                continue;
+            }
             Optional<CopyPart> first = read(node, source, copy, 0)
                     .filter(part -> (part.getWhole() || overridden) && part.getEnd() >= savedEnd);
             if (first.isPresent() && replace(copy, source, first.get())) {
@@ -185,22 +193,48 @@ final class Repairs {
         return writer.end() >= first.getEnd();
     }
 
-    /** With an operator's leave, goes on with the part of the copy that can be read. */
-    private boolean giveUp(TopicPartition partition) throws IOException {
+    /** With an operator's leave, goes on with the part of the copy that can be read, and what others have beyond that. */
+    private boolean giveUp(Copy copy, Condition condition) throws IOException, InterruptedException {
         if (!node.dir().isOverridden()) {
             return false;
         }
+        TopicPartition partition = copy.partition();
         CopyFolder folder = node.files().copy(partition);
         node.dir()
                 .copyToKept(
                         partition.toString(),
                         folder.segments().stream().map(Segment::file).toList());
-        if (node.disk().inventory().get(partition).isEmpty()) {
+        if (node.disk().inventory().get(partition).isEmpty() && !(condition instanceof Condition.Behind)) {
             setAside(partition);
         } else {
             strikeOff(partition);
         }
+        for (NodeConfig source : node.peers().among(copy.replicas())) {
+            extend(copy, source);
+        }
         return true;
+    }
+
+    /** Kafka may elect any holder, and the others would then drop what it lacks. */
+    private void extend(Copy copy, NodeConfig source) throws IOException, InterruptedException {
+        TopicPartition partition = copy.partition();
+        Condition own = node.copies().condition(partition);
+        boolean empty = own instanceof Condition.Empty;
+        if (!empty && !(own instanceof Condition.Whole whole && whole.topicId().equals(copy.topicId()))) {
+            return;
+        }
+        Tail tail = node.copies().tail(partition);
+        Optional<CopyPart> next = read(node, source, copy, empty ? 0 : tail.end())
+                .filter(part -> !part.getBatches().isEmpty());
+        if (next.isPresent()) {
+            CopyFolder folder = node.files().copy(partition);
+            copy(
+                    copy,
+                    source,
+                    next.get(),
+                    empty ? new CopyWriter(folder, copy.topicId(), next.get()) : new CopyWriter(folder, tail));
+            node.copies().inspect(partition);
+        }
     }
 
     /** A copy that Kafka counts on can't end before what another knows to be saved, unless its disk is old. */

@@ -26,7 +26,15 @@ public sealed interface Condition {
         }
     }
 
-    /** Files, or their ends, are gone. */
+    /** It can be read up to an offset, before its saved end. */
+    record EndMissing(long from) implements Condition {
+        @Override
+        public String toString() {
+            return "its records from offset " + from + " are missing";
+        }
+    }
+
+    /** Files are gone, or can't be read. */
     record Lacking(String what) implements Condition {
         @Override
         public String toString() {

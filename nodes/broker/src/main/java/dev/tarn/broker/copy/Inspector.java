@@ -94,9 +94,7 @@ public final class Inspector {
             try (BatchReader reader = segment.read().skipRest()) {
                 long end = reader.nextOffset();
                 if (end != nextBase && end < savedEnd) {
-                    return reader.atEnd()
-                            ? new Condition.Lacking("its records from offset " + end + " are missing")
-                            : new Condition.Damaged(reader.damage());
+                    return reader.atEnd() ? new Condition.EndMissing(end) : new Condition.Damaged(reader.damage());
                 }
                 if (end == nextBase && !reader.isFollowedBy(later.getFirst())) {
                     return new Condition.Damaged(reader.damage());

@@ -151,7 +151,8 @@ class InspectorTest {
         for (int index = 0; index < good.segments().size(); index++) {
             CopyFolder missing = copy();
             Files.delete(missing.segments().get(index).file());
-            assertThat(Inspector.inspect(missing, Optional.of(HELD))).isInstanceOf(Condition.Lacking.class);
+            assertThat(Inspector.inspect(missing, Optional.of(HELD)))
+                    .isInstanceOfAny(Condition.Lacking.class, Condition.EndMissing.class);
 
             CopyFolder cut = copy();
             Path file = cut.segments().get(index).file();
