@@ -15,3 +15,5 @@ clock is that of the exporting machine. An export of an earlier release has no t
 **Cost.** None.
 
 **Test.** `BackupIT.aRestoredVersionKeepsItsEventTimesAndRefusesAnOlderPush`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.
