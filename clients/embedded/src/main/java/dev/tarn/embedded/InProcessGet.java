@@ -44,7 +44,12 @@ final class InProcessGet implements GetService.Exchange {
         InProcessGet exchange = new InProcessGet(request);
         ByteBuf encoded = exchange.allocate(HEADER_BYTES + USUAL_KEY_BYTES * request.keys().length);
         RequestCodec.write(request, encoded);
+        // A store that closes under the read clears the interrupt, which may be the application's own.
+        boolean interrupted = Thread.currentThread().isInterrupted();
         service.serveAlone(encoded, exchange);
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
         exchange.pool.giveBack(encoded.array());
         return exchange.reply;
     }

@@ -15,6 +15,11 @@ public final class Arenas {
         return ScopedValue.where(SOURCE, Arena::ofConfined).call(job::get);
     }
 
+    /** Call it after an access has failed. The JVM also interrupts a thread that a closing stops in mid-access. */
+    static void clearInterrupt() {
+        boolean _ = Thread.interrupted();
+    }
+
     static Arena create() {
         return SOURCE.orElse(Arena::ofShared).get();
     }

@@ -347,6 +347,7 @@ public final class Base implements AutoCloseable {
         try {
             namingDamage(action);
         } catch (IllegalStateException _) {
+            Arenas.clearInterrupt();
             throw Failures.closed(directory);
         }
     }

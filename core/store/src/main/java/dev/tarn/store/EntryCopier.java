@@ -32,6 +32,7 @@ public final class EntryCopier {
             leaveOutOtherThanPuts();
             Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
+            Arenas.clearInterrupt();
             Arrays.fill(sizes, 0, batch.count(), 0);
         }
     }
@@ -49,6 +50,7 @@ public final class EntryCopier {
             Mapping.raisePendingFault();
             return copied;
         } catch (IllegalStateException | InternalError _) {
+            Arenas.clearInterrupt();
             // A file was closed or cut short. What the target held before might pass for the missing entry.
             Arrays.fill(sizes, first, end, 0);
             return 0;

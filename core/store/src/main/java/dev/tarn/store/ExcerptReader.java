@@ -146,6 +146,7 @@ public final class ExcerptReader {
             Mapping.raisePendingFault();
             return true;
         } catch (IllegalStateException | InternalError _) {
+            Arenas.clearInterrupt();
             return false;
         }
     }

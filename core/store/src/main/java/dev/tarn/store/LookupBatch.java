@@ -132,6 +132,7 @@ public final class LookupBatch {
             searchBase();
             Mapping.raisePendingFault();
         } catch (IllegalStateException | InternalError _) {
+            Arenas.clearInterrupt();
             // One by one, to find out which keys it concerns.
             streamKeys = count;
             for (int i = 0; i < count; i++) {
@@ -231,6 +232,7 @@ public final class LookupBatch {
                     return result;
                 }
             } catch (IllegalStateException _) {
+                Arenas.clearInterrupt();
                 retryIfMoved(probe);
             } catch (InternalError _) {
                 streamOffset = -1;
@@ -301,6 +303,7 @@ public final class LookupBatch {
                 Mapping.raisePendingFault();
                 return;
             } catch (IllegalStateException _) {
+                Arenas.clearInterrupt();
                 if (!probe.mayHaveMoved()) {
                     probe.end(Stop.CLOSED);
                     return;

@@ -68,6 +68,7 @@ final class StreamTable {
                 int slot = current.find(hash, check);
                 return slot == NONE ? -1 : current.offset(slot);
             } catch (IllegalStateException replacedOrClosed) {
+                Arenas.clearInterrupt();
                 if (current == index) {
                     throw Failures.unavailable("A stream store is closed");
                 }
