@@ -13,4 +13,4 @@ its older segments. The quorum's leader refuses topics and partitions past that 
 
 **Cost.** None.
 
-**Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`. It has not been run without the fix. `partitions_end_the_log.py` no longer shows it.
+**Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`, which failed before the fix. `partitions_end_the_log.py` no longer shows it.

@@ -15,5 +15,5 @@ process at the reserve would leave no log to delete a dataset with.
 
 **Cost.** Up to 256 MiB of each disk holds no stream.
 
-**Test.** `SavingIT.aNodeThatIsOutOfRoomNeitherTakesNorFetchesRecordsUntilItHasSomeAgain`. It has not been run without the fix.
+**Test.** `SavingIT.aNodeThatIsOutOfRoomNeitherTakesNorFetchesRecordsUntilItHasSomeAgain`, which failed before the fix.
 `log_fills_without_controllers.py` no longer shows it.

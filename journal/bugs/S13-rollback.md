@@ -35,6 +35,6 @@ Two waits for an operator are needless, both found by a tester, a model, by read
 returns: a stamp that recorded a clean stop with each copy's end, together with the notes, would prove the other holder whole. And a
 note's writer is lost within 0.2 s, before any other stamp has that metadata: the metadata logs themselves could be compared.
 
-**Test.** `OldDiskIT.anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync` and `WitnessIT.aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind`.
-Neither has been run without the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
+**Test.** `OldDiskIT.anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync` and `WitnessIT.aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind`,
+which both failed before the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
 refused. A copy that stops that server a moment later passes, with a snapshot of either age.
