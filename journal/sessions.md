@@ -81,3 +81,5 @@ A session that had read streamed values in every partition had a token of over 3
 In `LargeTokenTest` a session of 200 keys a second on 4,500 partitions passes 10,000 characters, and is then under 1,300. A
 session whose keys were all written in the last 20 s gains nothing. The price is that a new client can't tell how long ago that
 record was saved, and so needs an answer that is fresher than its own start.
+
+That choice rested on lag, and so on clocks. [W12](bugs/W12-suspension-understates-lag.md) replaced it by positions in the control log.

@@ -34,7 +34,6 @@ final class ControlView {
     private static final int SYNC_SOURCES = 3;
 
     final StateFollower follower;
-    final ControlTimes times;
 
     private final ClusterConfig cluster;
     private final String region;
@@ -55,7 +54,6 @@ final class ControlView {
         this.lifetime = lifetime;
         this.salt = salt;
         follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY);
-        times = new ControlTimes(loop, follower);
     }
 
     ClusterState state() {

@@ -42,8 +42,8 @@ final class Delivery {
     void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
         try {
             Session session = request.options().session();
-            if (session != null && route.horizons != null) {
-                session.offer(route.horizons.observe(batch.partitions, answers, loop.nowMs()));
+            if (session != null && route.dataset.hasHorizon()) {
+                session.offer(route.dataset, route.horizons.usable(route.dataset.getHorizon(), loop.nowMs()));
             }
             // A server decodes what it makes a view of.
             int compressed = request.view() == null ? answers.firstCompressed() : -1;

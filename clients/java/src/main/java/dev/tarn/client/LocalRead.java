@@ -18,7 +18,7 @@ public final class LocalRead {
     private final @Nullable Session session;
     private final Batch batch;
 
-    /** Throws if a key is past a limit, or the session is another dataset's. */
+    /** Throws if a key is past a limit, or the session doesn't fit this state of the dataset. */
     public LocalRead(Dataset dataset, List<byte[]> keys, @Nullable View view, @Nullable Session session) {
         this.dataset = dataset;
         this.view = view;
@@ -61,7 +61,7 @@ public final class LocalRead {
      */
     public @Nullable ValueViews result(GetReply reply, long version, long lagMs, IntFunction<Coding> codings) {
         if (session != null && session.controlFloor != 0) {
-            // Only a client can tell how fresh an answer to this session must be.
+            // Only a client checks an answer's lag against the session.
             return null;
         }
         Answers answers = new Answers(version, batch.keys.length);

@@ -1,8 +1,11 @@
 package dev.tarn.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Lane;
 import dev.tarn.protocol.runtime.Loop;
@@ -20,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * the {@link Read} until it ends.
  */
 final class Reader implements ReadSource {
+    /** Release 0.2.0 left only writes of at least this age out of a token. */
+    private static final long OLD_TOKEN_MARGIN_MS = 15_000;
+
+    private static final long HORIZON_WAIT_MS = 5_000;
+
     final Router router;
     final Delivery delivery;
 
@@ -142,6 +150,8 @@ final class Reader implements ReadSource {
             ErrorCode code = TarnException.from(e).code();
             if (!synced && (code == ErrorCode.NOT_FOUND || code == ErrorCode.INVALID)) {
                 request.after(syncToRefuse(request, nowMs), () -> start(request, loop.nowMs(), true, false));
+            } else if (!synced && code == ErrorCode.SESSION_AHEAD) {
+                request.after(awaitHorizon(request, nowMs), () -> start(request, loop.nowMs(), true, false));
             } else {
                 request.fail(e);
             }
@@ -169,6 +179,16 @@ final class Reader implements ReadSource {
         });
     }
 
+    private CompletableFuture<?> awaitHorizon(ReadRequest<?> request, long nowMs) {
+        Session session = requireNonNull(request.options().session());
+        return control.await(
+                        state -> States.dataset(state, request.dataset())
+                                .map(session::isCoveredBy)
+                                .orElse(true),
+                        Math.min(HORIZON_WAIT_MS, request.deadlineMs() - nowMs))
+                .exceptionally(failure -> null);
+    }
+
     private BatchGet prepare(ReadRequest<?> request, long nowMs) {
         if (lifetime.closed()) {
             throw Lifetime.closedError();
@@ -187,11 +207,8 @@ final class Reader implements ReadSource {
         return new BatchGet(request, batch, use, route, nowMs, salts.getAndIncrement());
     }
 
-    /** If this client hasn't seen the session's control record, it knows only that the session came before this read. */
-    private long freshFromMs(@Nullable Session session, long nowMs) {
-        return session == null || session.controlFloor == 0
-                ? Long.MIN_VALUE
-                : control.times.savedByMs(session.controlFloor).orElse(nowMs + 1);
+    private static long freshFromMs(@Nullable Session session, long nowMs) {
+        return session == null || session.controlFloor == 0 ? Long.MIN_VALUE : nowMs - OLD_TOKEN_MARGIN_MS;
     }
 
     private @Nullable ReadCache cacheFor(ReadRequest<?> request) {

@@ -4,7 +4,6 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Where one dataset's partitions can be read, worked out once for each change of the control state. */
 final class Route {
@@ -23,8 +22,7 @@ final class Route {
     // These outlast the route, for as long as the dataset does.
     final VersionChoice versions;
     final ReadLimits limits;
-    /** Null where tokens stay small anyway. */
-    final @Nullable Horizons horizons;
+    final Horizons horizons;
 
     Route(
             Dataset dataset,
@@ -33,7 +31,7 @@ final class Route {
             Map<Long, Long> currentAsOfMs,
             VersionChoice versions,
             ReadLimits limits,
-            @Nullable Horizons horizons) {
+            Horizons horizons) {
         this.horizons = horizons;
         this.dataset = dataset;
         this.replicas = replicas;

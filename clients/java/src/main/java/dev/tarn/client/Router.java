@@ -26,7 +26,6 @@ final class Router {
     private final Loop loop;
     private final Peers peers;
     private final StateFollower follower;
-    private final ControlTimes times;
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private volatile ClusterState state = ClusterState.getDefaultInstance();
     private volatile long freshAsOfMs = Freshness.NEVER;
@@ -35,7 +34,6 @@ final class Router {
         this.seed = seed;
         this.loop = loop;
         follower = control.follower;
-        times = control.times;
         this.region = region;
         this.peers = peers;
     }
@@ -150,19 +148,7 @@ final class Router {
                 before == null ? Map.of() : history(before, dataset),
                 versions(before, dataset),
                 before == null ? new ReadLimits(loop) : before.limits,
-                horizons(state, before, dataset));
-    }
-
-    private @Nullable Horizons horizons(ClusterState state, @Nullable Route before, Dataset dataset) {
-        if (dataset.getSpec().getPartitions() <= Session.POSITIONS_ALWAYS_NAMED || !States.upgraded(state)) {
-            return null;
-        }
-        // After an accepted loss, offsets are used again.
-        return before == null
-                        || before.horizons == null
-                        || before.dataset.getLossesAccepted() != dataset.getLossesAccepted()
-                ? new Horizons(times, dataset)
-                : before.horizons;
+                before == null ? new Horizons() : before.horizons);
     }
 
     private VersionChoice versions(@Nullable Route before, Dataset dataset) {

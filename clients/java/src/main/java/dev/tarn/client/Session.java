@@ -1,11 +1,11 @@
 package dev.tarn.client;
 
-import dev.tarn.client.Horizons.Horizon;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.HorizonRules;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader has seen of one dataset, so that no key goes backward for it: the highest version, and per partition
@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * may use it, and {@link #token} carries it to another process or region.
  */
 public final class Session {
-    /** A token names up to so many partitions' positions whatever their age, in about 1,000 characters. */
-    static final int POSITIONS_ALWAYS_NAMED = 128;
-
-    /** The session has seen writes that it no longer names, all saved before this record of the control log. Or 0. */
+    /** Not 0 if release 0.2.0 shortened its token, which then lacks writes that are only known to be old. */
     final long controlFloor;
+
+    /** The session has seen writes that it no longer names, all below the {@link Horizon} with this offset. Or 0. */
+    private final long horizonFloor;
 
     private final boolean awaitsHandover;
     private long datasetId;
@@ -25,7 +25,8 @@ public final class Session {
     /** By partition. It may stop short of the dataset's last partition; the rest are 0. */
     private long[] positions;
 
-    private @Nullable Horizon horizon;
+    private Horizon horizon = Horizon.getDefaultInstance();
+    private long horizonsDatasetId;
 
     public Session() {
         this(new SessionToken(0, 0, new long[0]), true);
@@ -37,6 +38,7 @@ public final class Session {
         versionFloor = token.versionFloor();
         positions = token.positions();
         controlFloor = token.controlFloor();
+        horizonFloor = token.horizonFloor();
     }
 
     /**
@@ -54,21 +56,26 @@ public final class Session {
 
     /** A URL-safe string for {@link #fromToken}. */
     public synchronized String token() {
-        if (horizon == null
-                || horizon.datasetId() != datasetId
-                || Arrays.stream(positions).filter(position -> position > 0).count() <= POSITIONS_ALWAYS_NAMED) {
-            return new SessionToken(datasetId, versionFloor, controlFloor, positions).encode();
+        if (horizon.getOffset() == 0
+                || horizonsDatasetId != datasetId
+                || Arrays.stream(positions).filter(position -> position > 0).count()
+                        <= HorizonRules.POSITIONS_ALWAYS_NAMED) {
+            return new SessionToken(datasetId, versionFloor, controlFloor, horizonFloor, positions).encode();
         }
-        long[] old = horizon.positions();
         long[] recent = new long[positions.length];
-        Arrays.setAll(recent, partition -> positions[partition] > old[partition] ? positions[partition] : 0);
-        return new SessionToken(datasetId, versionFloor, Math.max(controlFloor, horizon.controlOffset()), recent)
+        Arrays.setAll(
+                recent,
+                partition ->
+                        positions[partition] > HorizonRules.position(horizon, partition) ? positions[partition] : 0);
+        return new SessionToken(
+                        datasetId, versionFloor, controlFloor, Math.max(horizonFloor, horizon.getOffset()), recent)
                 .encode();
     }
 
-    /** Lets the next token leave out the positions that are behind the horizon. */
-    synchronized void offer(@Nullable Horizon latest) {
-        horizon = latest;
+    /** Lets the next token leave out the positions that are behind the dataset's horizon. */
+    synchronized void offer(Dataset dataset, Horizon usable) {
+        horizon = usable;
+        horizonsDatasetId = dataset.getId();
     }
 
     /** One past the offset of the latest write that the session has made or seen in the partition, or 0 if it names none. */
@@ -80,13 +87,40 @@ public final class Session {
         return awaitsHandover;
     }
 
-    /** Fills in the position that each of the partitions must have reached, and returns the version floor. */
+    /** Whether the dataset's state is recent enough to say what the token has left out. */
+    boolean isCoveredBy(Dataset dataset) {
+        return horizonFloor <= dataset.getHorizon().getOffset();
+    }
+
+    /**
+     * Fills in the position that each of the partitions must have reached, and returns the version floor. Throws
+     * SESSION_AHEAD if this state of the dataset doesn't tell them.
+     */
     synchronized long floors(Dataset dataset, int[] partitions, long[] minPositions) {
         check(dataset);
+        Horizon leftOut = leftOut(dataset);
         for (int i = 0; i < partitions.length; i++) {
-            minPositions[i] = partitions[i] < positions.length ? positions[partitions[i]] : 0;
+            minPositions[i] = Math.max(position(partitions[i]), HorizonRules.position(leftOut, partitions[i]));
         }
         return versionFloor;
+    }
+
+    private Horizon leftOut(Dataset dataset) {
+        if (horizonFloor == 0) {
+            return Horizon.getDefaultInstance();
+        }
+        String name = dataset.getSpec().getName();
+        if (!isCoveredBy(dataset)) {
+            throw new TarnException(
+                    ErrorCode.SESSION_AHEAD,
+                    "The session's token comes from a newer control state of " + name + " than any in reach");
+        }
+        if (horizonFloor < dataset.getHorizon().getResetOffset()) {
+            throw new TarnException(
+                    ErrorCode.SESSION_AHEAD,
+                    "The session's token was shortened before the log lost data of " + name + ". Start a new session");
+        }
+        return dataset.getHorizon();
     }
 
     synchronized void observe(Dataset dataset, long version, int[] partitions, long[] seenPositions) {

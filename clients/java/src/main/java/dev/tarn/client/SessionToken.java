@@ -14,17 +14,19 @@ import java.util.zip.CRC32C;
 
 /**
  * A session as text: base64url of a format byte, the dataset id, the version floor, a pair of varints (partitions
- * skipped, position) for each partition that has a position, and a CRC32C of all that. Format 2 has the
- * {@link Session#controlFloor} after the version floor, and is written only if there is one.
+ * skipped, position) for each partition that has a position, and a CRC32C of all that. After the version floor,
+ * format 2 has the {@link Session#controlFloor}, and format 3 has that and the offset of a horizon. The lowest that will do
+ * is written.
  */
-record SessionToken(long datasetId, long versionFloor, long controlFloor, long[] positions) {
+record SessionToken(long datasetId, long versionFloor, long controlFloor, long horizonFloor, long[] positions) {
     private static final byte PLAIN = 1;
     private static final byte WITH_CONTROL_FLOOR = 2;
-    private static final int MAX_HEADER_BYTES = 1 + 8 + 9 + 9;
+    private static final byte WITH_HORIZON = 3;
+    private static final int MAX_HEADER_BYTES = 1 + 8 + 9 + 9 + 9;
     private static final int MAX_PAIR_BYTES = 2 + 9;
 
     SessionToken(long datasetId, long versionFloor, long[] positions) {
-        this(datasetId, versionFloor, 0, positions);
+        this(datasetId, versionFloor, 0, 0, positions);
     }
 
     String encode() {
@@ -43,11 +45,15 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long[]
     }
 
     private void writeFields(CodedOutputStream out) throws IOException {
-        out.write(controlFloor == 0 ? PLAIN : WITH_CONTROL_FLOOR);
+        byte format = horizonFloor != 0 ? WITH_HORIZON : controlFloor != 0 ? WITH_CONTROL_FLOOR : PLAIN;
+        out.write(format);
         out.writeFixed64NoTag(datasetId);
         out.writeInt64NoTag(versionFloor);
-        if (controlFloor != 0) {
+        if (format >= WITH_CONTROL_FLOOR) {
             out.writeInt64NoTag(controlFloor);
+        }
+        if (format >= WITH_HORIZON) {
+            out.writeInt64NoTag(horizonFloor);
         }
         int next = 0;
         for (int partition = 0; partition < positions.length; partition++) {
@@ -67,7 +73,7 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long[]
             if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
                 throw malformed();
             }
-            if (bytes[0] != PLAIN && bytes[0] != WITH_CONTROL_FLOOR) {
+            if (bytes[0] < PLAIN || bytes[0] > WITH_HORIZON) {
                 throw new TarnException(
                         ErrorCode.INVALID,
                         "The session token has format " + bytes[0] + ", which this release doesn't know");
@@ -81,7 +87,8 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long[]
     private static SessionToken readFields(CodedInputStream in, byte format) throws IOException {
         long datasetId = in.readFixed64();
         long versionFloor = in.readInt64();
-        long controlFloor = format == PLAIN ? 0 : in.readInt64();
+        long controlFloor = format >= WITH_CONTROL_FLOOR ? in.readInt64() : 0;
+        long horizonFloor = format >= WITH_HORIZON ? in.readInt64() : 0;
         long[] positions = new long[0];
         int next = 0;
         while (!in.isAtEnd()) {
@@ -98,10 +105,11 @@ record SessionToken(long datasetId, long versionFloor, long controlFloor, long[]
         }
         if (versionFloor < 0
                 || controlFloor < 0
-                || (datasetId == 0 && (versionFloor > 0 || controlFloor > 0 || next > 0))) {
+                || horizonFloor < 0
+                || (datasetId == 0 && (versionFloor > 0 || controlFloor > 0 || horizonFloor > 0 || next > 0))) {
             throw malformed();
         }
-        return new SessionToken(datasetId, versionFloor, controlFloor, Arrays.copyOf(positions, next));
+        return new SessionToken(datasetId, versionFloor, controlFloor, horizonFloor, Arrays.copyOf(positions, next));
     }
 
     private static int checksum(byte[] bytes, int length) {

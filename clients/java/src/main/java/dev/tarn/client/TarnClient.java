@@ -253,7 +253,6 @@ public final class TarnClient implements AutoCloseable {
         if (!lifetime.closed()) {
             loop.schedule(Peers.PROBE_PERIOD_MS, this::tick);
             peers.probeSuspects();
-            control.times.sample();
         }
     }
 

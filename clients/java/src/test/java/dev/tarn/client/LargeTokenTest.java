@@ -2,20 +2,23 @@ package dev.tarn.client;
 
 import static dev.tarn.client.FakeCluster.keys;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Horizon;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.TarnException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session on 4,500 partitions that goes through two gateways' clients as a token. All times are simulated. */
 class LargeTokenTest {
@@ -29,9 +32,7 @@ class LargeTokenTest {
 
     @BeforeEach
     void start() {
-        cluster.change(state -> state.setLogId(1));
         cluster.putDataset(2, DatasetSpec.newBuilder().setName("wide").setPartitions(4500));
-        cluster.loop.repeat(1000, () -> cluster.change(state -> {}));
         set("", node -> node.position = POSITION);
         gateways = List.of(cluster.connect(), cluster.connect());
     }
@@ -54,14 +55,12 @@ class LargeTokenTest {
         return result;
     }
 
-    /** The session reads twice a second, beside the gateways' other sessions. Returns its longest token. */
+    /** The session reads twice a second. Returns its longest token. */
     private int browse(int seconds) {
         int longest = 0;
         for (int i = 0; i < 2 * seconds; i++) {
-            TarnClient gateway = gateways.get(i % 2);
-            cluster.await(gateway.raw("wide").getAllAsync(someKeys(5000), ReadOptions.in(new Session())));
             long startMs = cluster.loop.nowMs();
-            read(gateway);
+            read(gateways.get(i % 2));
             assertThat(cluster.loop.nowMs() - startMs).isLessThan(5);
             longest = Math.max(longest, token.length());
             cluster.loop.runFor(500);
@@ -69,9 +68,34 @@ class LargeTokenTest {
         return longest;
     }
 
+    private void moveHorizon(UnaryOperator<Horizon.Builder> change) {
+        cluster.change(state -> {
+            Dataset.Builder dataset = state.getDatasetsOrThrow("wide").toBuilder();
+            change.apply(dataset.getHorizonBuilder().setOffset(state.getNextOffset()));
+            state.putDatasets("wide", dataset.build());
+        });
+    }
+
+    private void moveHorizon(long position) {
+        moveHorizon(horizon -> horizon.clearPositions().addAllPositions(Collections.nCopies(4500, position)));
+    }
+
+    /** Until the token names no position. */
+    private void shorten() {
+        browse(2);
+        moveHorizon(POSITION);
+        browse(5);
+        while (token.length() > 100) {
+            browse(1);
+            read(gateways.get(0));
+        }
+    }
+
     @Test
-    void aTokenNamesOnlyWritesThatAreNotYetKnownToBeOld() {
-        assertThat(browse(35)).isGreaterThan(10_000);
+    void aTokenNamesOnlyWritesBeyondTheHorizon() {
+        assertThat(browse(30)).isGreaterThan(10_000);
+        moveHorizon(POSITION);
+        browse(5);
         assertThat(browse(30)).isLessThan(1300);
 
         set("", node -> node.position = POSITION + 1);
@@ -84,65 +108,69 @@ class LargeTokenTest {
                 start(gateways.get(0), KEYS.subList(0, 5000), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
     }
 
-    @Test
-    void aReplicaThatLacksWhatTheTokenLeavesOutNeverAnswersIt() {
-        browse(40);
-        while (token.length() > 100) {
-            browse(1);
-            read(gateways.get(0));
-        }
-        // They were cut off before the session began.
+    @ParameterizedTest
+    @ValueSource(longs = {120_000, 0})
+    void aReplicaThatLacksWhatTheTokenLeavesOutNeverAnswersItWhateverLagItClaims(long lagMs) {
+        shorten();
         set("", node -> {
-            node.position = 0;
-            node.lagMs = 120_000;
+            node.position = POSITION - 1;
+            node.lagMs = lagMs;
         });
         TarnClient fresh = cluster.connect();
         for (TarnClient client : List.of(gateways.get(0), fresh)) {
             cluster.assertFails(start(client, someKeys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
         }
-
-        set("west", node -> {
-            node.position = POSITION;
-            node.lagMs = 900;
-        });
-        assertThat(read(fresh).lagMs()).isLessThan(2000);
     }
 
     @Test
-    @KnownBug(value = "W12", failsWith = "a read of replicas that lack what the session saw")
-    void aReplicaThatUnderstatesItsLagTakesNoSessionBackward() {
-        browse(40);
-        while (token.length() > 100) {
-            browse(1);
-            read(gateways.get(0));
-        }
-        // As after a suspension, in which their monotonic clocks stood still.
-        set("", node -> node.position = 0);
-
-        assertThat(catchThrowable(() -> cluster.await(start(gateways.get(0), someKeys(1), ReadOptions.DEFAULT))))
-                .as("a read of replicas that lack what the session saw")
-                .isInstanceOf(TarnException.class);
+    void aReplicaThatHasItAnswersWhateverItsLagEvenToANewClient() {
+        shorten();
+        cluster.cutOff = true;
+        set("", node -> node.lagMs = 120_000);
+        assertThat(read(gateways.get(0)).lagMs()).isGreaterThan(120_000);
+        assertThat(read(cluster.connect()).lagMs()).isGreaterThan(120_000);
     }
 
     @Test
-    void replicasThatLagByTenSecondsStillAnswerAtOnce() {
-        browse(40);
-        set("", node -> node.lagMs = 10_000);
-        long startMs = cluster.loop.nowMs();
-        read(gateways.get(0));
-        read(gateways.get(1));
-        assertThat(cluster.loop.nowMs() - startMs).isLessThan(20);
+    void aTokenWaitsForAHorizonThatTheClientDoesntKnowYet() {
+        token = new SessionToken(2, 1, 0, gateways.get(0).admin().state().getNextOffset(), new long[0]).encode();
+        cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
+
+        cluster.loop.schedule(300, () -> moveHorizon(POSITION));
+        assertThat(read(gateways.get(0)).values()).hasSize(100);
+    }
+
+    @Test
+    void aTokenThatWasShortenedBeforeAnAcceptedLossIsRefused() {
+        shorten();
+        moveHorizon(horizon -> horizon.clearPositions().setResetOffset(horizon.getOffset()));
+        cluster.loop.runFor(1000);
+        cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
+
+        token = new Session().token();
+        assertThat(browse(10)).isGreaterThan(5_000);
     }
 
     @Test
     void aCacheDoesntAnswerWithWhatMayBeOlderThanTheToken() {
+        shorten();
         TarnClient client = gateways.get(0);
         ReadCache cache = client.newCache(1 << 20, Duration.ofSeconds(5));
         ReadOptions cached = ReadOptions.DEFAULT.withCache(cache);
+        set("", node -> node.position = POSITION - 1);
         cluster.await(client.raw("wide").getAllAsync(keys(1), cached));
-        token = new SessionToken(2, 1, client.admin().state().getNextOffset(), new long[0]).encode();
+        set("", node -> node.position = POSITION);
         cluster.await(start(client, keys(1), cached));
         assertThat(cache.hits()).isZero();
+    }
+
+    @Test
+    void aTokenThatTheLastReleaseShortenedTakesOnlyFreshAnswers() {
+        token = new SessionToken(2, 1, 7, 0, new long[0]).encode();
+        set("", node -> node.lagMs = 10_000);
+        read(gateways.get(0));
+        set("", node -> node.lagMs = 18_000);
+        cluster.assertFails(start(gateways.get(0), keys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
     }
 
     private CompletableFuture<?> start(TarnClient client, List<byte[]> keys, ReadOptions base) {

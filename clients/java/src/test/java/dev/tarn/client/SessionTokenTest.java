@@ -20,7 +20,12 @@ class SessionTokenTest {
         long[] positions = random.longs(random.nextInt(300))
                 .map(bits -> bits < 0 ? 0 : bits >>> random.nextInt(63))
                 .toArray();
-        return new SessionToken(random.nextLong() | 1, random.nextInt(1000), Math.max(0, random.nextLong()), positions);
+        return new SessionToken(
+                random.nextLong() | 1,
+                random.nextInt(1000),
+                Math.max(0, random.nextLong()),
+                Math.max(0, random.nextLong()),
+                positions);
     }
 
     private static String encode(byte[] bytes) {
@@ -43,6 +48,7 @@ class SessionTokenTest {
             assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
             assertThat(parsed.datasetId()).isEqualTo(token.datasetId());
             assertThat(parsed.controlFloor()).isEqualTo(token.controlFloor());
+            assertThat(parsed.horizonFloor()).isEqualTo(token.horizonFloor());
             assertThat(parsed.versionFloor()).isEqualTo(token.versionFloor());
             assertThat(Arrays.copyOf(parsed.positions(), token.positions().length))
                     .isEqualTo(token.positions());
@@ -54,7 +60,8 @@ class SessionTokenTest {
     void theLargestSessionFitsTheLimit() {
         long[] positions = new long[Limits.PARTITIONS];
         Arrays.fill(positions, Long.MAX_VALUE);
-        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, positions).encode())
+        assertThat(SessionToken.parse(new SessionToken(-1, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, positions)
+                                .encode())
                         .positions())
                 .isEqualTo(positions);
     }
@@ -83,6 +90,7 @@ class SessionTokenTest {
                 SessionToken token = SessionToken.parse(withValidChecksum(bytes));
                 assertThat(token.versionFloor()).isNotNegative();
                 assertThat(token.controlFloor()).isNotNegative();
+                assertThat(token.horizonFloor()).isNotNegative();
                 assertThat(token.positions().length).isLessThanOrEqualTo(Limits.PARTITIONS);
                 assertThat(Arrays.stream(token.positions()).min().orElse(0)).isNotNegative();
             } catch (TarnException e) {
@@ -94,7 +102,7 @@ class SessionTokenTest {
     @Test
     void namesAnUnknownFormat() {
         byte[] bytes = Base64.getUrlDecoder().decode(randomToken().encode());
-        bytes[0] = 3;
-        assertThatThrownBy(() -> Session.fromToken(withValidChecksum(bytes))).hasMessageContaining("format 3");
+        bytes[0] = 4;
+        assertThatThrownBy(() -> Session.fromToken(withValidChecksum(bytes))).hasMessageContaining("format 4");
     }
 }

@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 /** A loop on a real thread. All loops of a process share one clock. Tasks given after it is closed are dropped. */
 public final class ThreadLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
-    private static final long ORIGIN_NANOS = System.nanoTime();
 
     private final ScheduledThreadPoolExecutor thread;
     private final Consumer<Throwable> onFailure;
@@ -35,7 +34,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
 
     static long clockMs() {
-        return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+        return ElapsedClock.nowNanos() / 1_000_000;
     }
 
     @Override
@@ -45,7 +44,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
     @Override
     public long nowNanos() {
-        return System.nanoTime() - ORIGIN_NANOS;
+        return ElapsedClock.nowNanos();
     }
 
     @Override

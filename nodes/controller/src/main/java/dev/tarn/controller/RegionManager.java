@@ -58,6 +58,7 @@ final class RegionManager {
     private final Progress progress;
     private final Pushes pushes;
     private final HugePrefixes hugePrefixes;
+    private final HorizonKeeper horizons;
     private final Janitor janitor;
     private final Upgrade upgrade;
     private final Census census;
@@ -92,6 +93,7 @@ final class RegionManager {
         progress = new Progress(term.region(), membership);
         pushes = new Pushes(term, log);
         hugePrefixes = new HugePrefixes(term.region(), membership);
+        horizons = new HorizonKeeper(term.region(), membership);
         this.janitor = janitor;
         upgrade = new Upgrade(term, log, startedMs);
         census = new Census(term.region(), membership);
@@ -163,6 +165,7 @@ final class RegionManager {
             nextHeartbeatMs = Math.max(nextHeartbeatMs + States.HEARTBEAT_MS, nowMs);
             heartbeat();
             hugePrefixes.find(log.state()).forEach(pushes::failed);
+            horizons.next(log.state(), nowMs).ifPresent(term::decide);
             reviewSoon();
         }
         janitor.tick();

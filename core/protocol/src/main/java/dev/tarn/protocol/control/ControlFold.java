@@ -164,6 +164,7 @@ public final class ControlFold {
                 DatasetRules.acceptLoss(state, dataset);
                 if (States.inFormat(state, 3)) {
                     RollbackRules.leaveCheckpoints(dataset, offset);
+                    HorizonRules.reset(dataset, offset);
                 }
             }
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
@@ -194,6 +195,7 @@ public final class ControlFold {
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
             case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
             case SHOW_SCHEMAS -> PushSchemas.showHeld(state, decision.getShowSchemas());
+            case MOVE_HORIZON -> HorizonRules.move(state, offset, decision.getMoveHorizon());
             case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");
         }
@@ -202,7 +204,7 @@ public final class ControlFold {
     private static boolean notable(ClusterState before, ClusterState after, ControlRecord record) {
         if (!record.getDecision().hasHeartbeat()) {
             return record.hasCommand()
-                    || record.hasDecision()
+                    || (record.hasDecision() && !record.getDecision().hasMoveHorizon())
                     || record.hasClaimRegion()
                     || record.hasFound()
                     || record.hasRaiseFormat();

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
  * that a simulation can run it. A task must not block.
  */
 public interface Loop extends Executor {
-    /** Milliseconds from an arbitrary origin. Any thread may ask. */
+    /** Milliseconds from an arbitrary origin, those of a suspension included. Any thread may ask. */
     long nowMs();
 
     /** The same clock, as finely as it is known. For metrics. */
