@@ -6,7 +6,12 @@
 
 **Cause.** A restored version kept the push that it had first replaced as its way back.
 
-**Fix.** From control format 3 on, a version that plain rollbacks wouldn't have reached gets the one being left as its way back.
-So that chain never holds a rejected push.
+**Fix.** From control format 3 on, a version that is restored by name gets a new way back: the first older push among the one
+being left and those that plain rollbacks would have reached from it.
 
-**Test.** `ReleasesTest.aRejectedPushReturnsOnlyByName`.
+**A wrong first fix** always took the one being left. That is right only when going forward again. After `--to 0`, or `--to` an
+older rejected push, the next rollback served the push that had just been rejected. A tester, a model, found that: report
+core2-second-rollback-returns-rejected.md.
+
+**Test.** `ReleasesTest.aRejectedPushReturnsOnlyByName`, and `goingBackByNameLeavesNoWayToThePushThatItRejects`, which fails
+with the first fix.

@@ -134,10 +134,24 @@ class ReleasesTest {
         push(104);
         run(rollBack().setRollBackTo(6));
         run(rollBack());
-        assertThat(current().getPushId()).isEqualTo(104);
-        // Going back by name rejects what lies between.
-        run(rollBack().setRollBackTo(7));
+        assertThat(current().getPushId()).isEqualTo(101);
         assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier base is kept");
+    }
+
+    @Test
+    void goingBackByNameLeavesNoWayToThePushThatItRejects() {
+        create(DatasetSpec.newBuilder().setKeep(4));
+        push(101);
+        run(rollBack().setRollBackTo(0));
+        assertThatThrownBy(() -> run(rollBack())).hasMessageContaining("no earlier base is kept");
+
+        push(102, 103);
+        long rejected = current().getNumber();
+        run(rollBack());
+        push(104);
+        run(rollBack().setRollBackTo(rejected));
+        run(rollBack());
+        assertThat(current().getPushId()).isEqualTo(102);
     }
 
     @Test

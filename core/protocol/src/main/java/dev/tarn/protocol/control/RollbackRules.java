@@ -43,11 +43,12 @@ final class RollbackRules {
                     "Dataset " + name(dataset) + " is at version " + current.getNumber() + ", not " + from);
         }
         PushRules.abortCheckpoint(dataset, "The dataset was rolled back");
-        boolean wasRejected = States.inFormat(state, 3) && !leadsBackTo(dataset, current, target);
+        Optional<Version> wayBack = wayBack(dataset, current, target);
         Version added = VersionRules.restore(dataset, offset, target, current);
-        if (wasRejected) {
-            // What it once replaced may have been rejected too.
-            dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(current.getPushId());
+        if (States.inFormat(state, 3) && command.hasRollBackTo()) {
+            Version.Builder restored =
+                    dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).clearPreviousPush();
+            wayBack.ifPresent(version -> restored.setPreviousPush(version.getPushId()));
         }
         if (!VersionRules.highest(added.getCutList(), current.getCutList()).equals(current.getCutList())) {
             VersionRules.abortOvertaken(dataset, added);
@@ -113,11 +114,23 @@ final class RollbackRules {
         return target;
     }
 
-    /** Whether plain rollbacks would get from one version to the other's push. */
-    private static boolean leadsBackTo(Dataset.Builder dataset, Version from, Version to) {
-        return Stream.iterate(previous(dataset, from), Optional::isPresent, last -> previous(dataset, last.get()))
+    /**
+     * Where a plain rollback leads after a change by name: to the first push that is older than the target, among the one
+     * that is left and those that rollbacks would have reached from it. What the target once replaced may have been
+     * rejected since, and a newer push is rejected now.
+     */
+    private static Optional<Version> wayBack(Dataset.Builder dataset, Version from, Version to) {
+        return Stream.iterate(Optional.of(from), Optional::isPresent, last -> previous(dataset, last.get()))
                 .limit(dataset.getVersionsCount())
-                .anyMatch(earlier -> pushBeneath(dataset, earlier.get()) == pushBeneath(dataset, to));
+                .map(Optional::get)
+                .filter(version -> firstServedAs(dataset, version) < firstServedAs(dataset, to))
+                .findFirst();
+    }
+
+    private static long firstServedAs(Dataset.Builder dataset, Version version) {
+        return States.push(dataset, pushBeneath(dataset, version))
+                .map(Push::getVersion)
+                .orElse(0L);
     }
 
     /** What was served before the version's base first was. So a second rollback never restores what the first rejected. */
