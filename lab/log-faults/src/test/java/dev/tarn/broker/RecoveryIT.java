@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.broker.copy.Segment;
 import java.io.IOException;
@@ -104,6 +105,7 @@ class RecoveryIT extends ThreeNodes {
         awaitOutput(0, "only all nodes together");
         cluster.start(2);
         awaitOutput(0, "too few other regions");
+        assertThatThrownBy(() -> cluster.override(0)).hasMessageContaining("can't be overridden");
         assertThat(cluster.dir(0).resolve("kafka")).doesNotExist();
         assertThat(cluster.dir(1).resolve("kafka")).doesNotExist();
     }

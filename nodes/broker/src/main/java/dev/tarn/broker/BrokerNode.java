@@ -318,6 +318,12 @@ public final class BrokerNode implements RunningNode {
         try {
             KafkaRunner running = runner;
             if (health.isWaiting()) {
+                if (health.awaitsProof() && !files.canStartKafka(disk.stamp())) {
+                    throw new TarnException(
+                            ErrorCode.CONFLICT,
+                            node.name() + " can't be overridden: its disk is empty, or lacks the log's metadata."
+                                    + " It waits until the other log nodes can rebuild it");
+                }
                 parts.dir().override();
             } else if (running != null) {
                 running.giveUpRefusals();

@@ -237,6 +237,7 @@ final class Guard {
     }
 
     private void standAside() throws IOException, InterruptedException {
+        node.health().awaitsProof(false);
         if (!node.dir().isOverridden()) {
             pause(
                     "the log has gone on without saved records that this disk holds, so its files are left as they are",
@@ -253,12 +254,12 @@ final class Guard {
 
     /** Returns whether an operator has overridden the wait. That takes a disk on which Kafka can start. */
     private boolean trustOrPause(String reason, Duration time, Map<NodeConfig, DiskReport> reports) throws Exception {
+        node.health().awaitsProof(true);
         if (!node.dir().isOverridden()) {
             pause(reason, time);
             return false;
         }
-        if (!files.isFormatted()
-                || (files.votes(disk.stamp()) && !files.metadata().holds(0))) {
+        if (!files.canStartKafka(disk.stamp())) {
             LOG.warn(
                     "{} can't be overridden, since Kafka can't start on its disk",
                     node.self().name());

@@ -24,6 +24,7 @@ final class Health {
     private final Queue<Map.Entry<TopicPartition, String>> repaired = EvictingQueue.create(REPAIRS_SHOWN);
     private long repairs;
     private String waiting = "";
+    private boolean awaitsProof;
     private String stalled = "";
     private String logged = "";
 
@@ -51,8 +52,18 @@ final class Health {
         stalled = reason;
     }
 
+    /** Whether an override of its wait would start Kafka on the disk as it is. */
+    synchronized boolean awaitsProof() {
+        return awaitsProof;
+    }
+
+    synchronized void awaitsProof(boolean awaits) {
+        awaitsProof = awaits;
+    }
+
     synchronized void goingOn() {
         waiting = "";
+        awaitsProof = false;
     }
 
     synchronized boolean isWaiting() {

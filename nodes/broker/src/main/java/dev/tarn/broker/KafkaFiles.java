@@ -89,6 +89,10 @@ final class KafkaFiles {
         return stamp.getVotes() || new KafkaLayout(cluster).voters().contains(node);
     }
 
+    boolean canStartKafka(DiskStampOrBuilder stamp) throws IOException {
+        return isFormatted() && (!votes(stamp) || metadata().holds(0));
+    }
+
     MetadataFiles metadata() {
         return new MetadataFiles(dir().resolve("__cluster_metadata-0"));
     }

@@ -218,4 +218,15 @@ class FeedTest {
         assertThat(c.text(0, keys.getLast())).isEqualTo(keys.getLast());
         assertThatThrownBy(() -> rig.await(c.digest(0, position))).hasMessageContaining("not " + position);
     }
+
+    @Test
+    void aDigestThatCameTooLateIsNotTakenForTheReplicasTrouble() {
+        long position = rig.put(KEY, "passed");
+        rig.replicas().forEach(server -> server.setLogAway(true));
+        rig.loop.runFor(20_000);
+        for (TestServer server : rig.replicas()) {
+            assertThatThrownBy(() -> rig.await(server.digest(0, position - 1))).hasMessageContaining("is at position");
+            assertThat(server.replica().getTrouble()).isNotEmpty().doesNotContain("its files");
+        }
+    }
 }

@@ -1,6 +1,8 @@
 package dev.tarn.server.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.Hashing;
 import dev.tarn.proto.Digest;
@@ -53,6 +55,7 @@ final class Digester {
                 .until(() -> replica.position() >= position, WAIT_MS)
                 .thenCompose(
                         reached -> replica.jobs().use(activity, resources.bulk().work(), () -> snapshot(version)))
+                .thenCompose(outcome -> outcome)
                 .whenComplete((rows, failure) -> {
                     writer.release(position);
                     if (failure == null) {
@@ -64,17 +67,18 @@ final class Digester {
         return result;
     }
 
-    private RowCursor snapshot(HeldVersion version) {
+    /** A refusal is routine, and so is returned: what a job throws counts as a fault of the files. */
+    private CompletableFuture<RowCursor> snapshot(HeldVersion version) {
         StreamState state = writer.settledState();
         if (state.position() != request.getPosition()) {
-            throw new TarnException(
+            return failedFuture(new TarnException(
                     state.position() > request.getPosition() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
-                    "The replica is at position " + state.position() + ", not " + request.getPosition());
+                    "The replica is at position " + state.position() + ", not " + request.getPosition()));
         }
         if (!state.complete() || state.trim() > version.cut()) {
-            throw notServed();
+            return failedFuture(notServed());
         }
-        return writer.snapshot(version.layers());
+        return completedFuture(writer.snapshot(version.layers()));
     }
 
     private void step(RowCursor rows) {

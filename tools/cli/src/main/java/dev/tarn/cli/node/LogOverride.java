@@ -50,6 +50,7 @@ final class LogOverride extends Subcommand {
         Listing held = new Listing("waits", "node", "state", "copy", "cause");
         List<NodeConfig> holding = new ArrayList<>();
         boolean stopped = false;
+        int taken = 0;
         Call.Builder override = Call.newBuilder().setOverrideGuard(Nothing.getDefaultInstance());
         try (NettyTransport transport = new NettyTransport(cluster(), 1)) {
             for (NodeConfig node : nodes) {
@@ -74,18 +75,37 @@ final class LogOverride extends Subcommand {
             if (confirm) {
                 // They learn only later whether the control log is among what the log nodes give up.
                 controllers.forEach(node -> ask(transport, node, override));
-                holding.forEach(node -> call(transport, node, override, OVERRIDE_TIMEOUT_MS));
+                for (NodeConfig node : holding) {
+                    taken += takes(transport, node, override) ? 1 : 0;
+                }
             }
         }
-        String outcome = confirm
-                ? "Overridden. `tarn status` shows whether they have gone on."
-                : "Nothing was changed. If the disks that they need will never return, add --confirm.";
         boolean needed = stopped || !holding.isEmpty();
+        boolean overridden = confirm && (stopped || taken > 0);
+        String outcome = overridden
+                ? "Overridden. `tarn status` shows whether they have gone on."
+                : confirm
+                        ? "None of them can be overridden."
+                        : "Nothing was changed. If the disks that they need will never return, add --confirm.";
         print(
-                held.document().put("overridden", confirm && needed),
+                held.document().put("overridden", overridden),
                 needed ? held + "\n\n" + outcome : "No log node that answers is waiting.");
-        if (!confirm && needed) {
+        if (needed && !overridden) {
             markFailed();
+        }
+    }
+
+    /** One that can't may yet be rebuilt from those that can. */
+    private boolean takes(NettyTransport transport, NodeConfig node, Call.Builder override) {
+        try {
+            call(transport, node, override, OVERRIDE_TIMEOUT_MS);
+            return true;
+        } catch (TarnException failure) {
+            if (failure.code() != ErrorCode.CONFLICT) {
+                throw failure;
+            }
+            note(failure.getMessage() + ".");
+            return false;
         }
     }
 
