@@ -48,20 +48,26 @@ public final class PushColumns {
         inputs.forEach((input, name) -> {
             List<String> served = add(input);
             if (!served.isEmpty() && !confirmed) {
-                List<String> added = added(input);
-                throw new TarnException(
-                        ErrorCode.INVALID,
-                        name + " lacks " + show(served) + ", which the dataset serves"
-                                + (added.isEmpty() ? "." : ", and has the new " + show(added) + ". Is a name misspelt?")
-                                + " To serve nulls or defaults there, add --confirm, or in Spark the option confirm");
+                throw refusal(name, served, added(input));
             }
         });
     }
 
-    /** Notes columns that the rows turned out to lack, and returns those that are served. */
-    public List<String> addLacked(List<String> columns) {
-        lacked.addAll(columns);
-        return columns.isEmpty() ? columns : served(columns, false);
+    /** The same for JSON, which declares no columns, and so shows what it lacks only once all rows are read. */
+    public void checkJson(List<String> inNoRow, boolean confirmed) {
+        lacked.addAll(inNoRow);
+        List<String> served = inNoRow.isEmpty() ? inNoRow : served(inNoRow, false);
+        if (!served.isEmpty() && !confirmed) {
+            throw refusal("Every row of JSON", served, List.of());
+        }
+    }
+
+    private static TarnException refusal(String input, List<String> served, List<String> added) {
+        return new TarnException(
+                ErrorCode.INVALID,
+                input + " lacks " + show(served) + ", which the dataset serves"
+                        + (added.isEmpty() ? "." : ", and has the new " + show(added) + ". Is a name misspelt?")
+                        + " To serve nulls or defaults there, add --confirm, or in Spark the option confirm");
     }
 
     /** Returns the paths of the served columns that the input lacks. Only its names count, not its types. */

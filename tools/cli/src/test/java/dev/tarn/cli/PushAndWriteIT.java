@@ -83,9 +83,11 @@ class PushAndWriteIT {
         assertFails(cluster.run("push", name, file("a-0-of-2.csv", "id,n,late\n1,3,\n")), "1 of 2 shards");
         cluster.tarn("push", name, narrow, "--confirm");
         cluster.tarn("push", name, narrow);
-        assertThat(cluster.run("push", name, file("sparse.jsonl", "{'id':1,'late':2}"))
-                        .stderr())
-                .contains("no row has [n]");
+        String sparse = file("sparse.jsonl", "{'id':1,'late':2}");
+        assertFails(cluster.run("push", name, sparse), "Every row of JSON lacks column 'n'", "--confirm");
+        assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':2,'late':null}");
+        cluster.tarn("push", name, sparse, "--confirm");
+        cluster.tarn("push", name, sparse);
         assertThat(Exports.rows(cluster, name)).containsExactly("{'id':1,'n':null,'late':2.0}");
     }
 

@@ -102,9 +102,9 @@ public final class InputFiles implements AutoCloseable {
                 .max(Comparator.comparingLong(Exported::getAsOfMs));
     }
 
-    /** Refuses numbered files of which one is missing. */
+    /** Refuses numbered files of which one is missing, or cut short. */
     public void requireAllShards() {
-        Shards.requireAll(found, options.warnings());
+        Shards.requireAll(found);
     }
 
     /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */

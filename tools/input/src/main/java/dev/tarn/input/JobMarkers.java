@@ -45,6 +45,12 @@ final class JobMarkers {
         }
     }
 
+    /** Whether a commit names all the files of this one's job, so that their numbers needn't. */
+    static boolean isListed(Path file) {
+        Matcher transaction = TRANSACTION.matcher(file.getFileName().toString());
+        return transaction.find() && Files.exists(file.resolveSibling(COMMITTED + transaction.group(1)));
+    }
+
     /** Databricks leaves the files of failed tasks and of overwritten jobs in place, and lists those that count. */
     boolean counts(String name) {
         Matcher transaction = TRANSACTION.matcher(name);

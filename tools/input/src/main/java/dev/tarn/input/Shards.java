@@ -2,8 +2,11 @@ package dev.tarn.input;
 
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds holes in series of numbered files. */
+/** Finds what is missing from series of numbered files. */
 final class Shards {
     /** Beam, TensorFlow and Hugging Face name the total. */
     private static final Pattern WITH_TOTAL = Pattern.compile("(|.*\\D)(\\d{1,12})[-_]of[-_](\\d{1,12})(\\D.*|)");
@@ -26,13 +29,20 @@ final class Shards {
     /** Their names have numbers of five digits or more, or Dask's dot. People count from 1 too. */
     private static final Pattern FROM_ZERO = Pattern.compile("part\\..*|\\D*\\d{5}.*|.*\\d{12}.*");
 
+    private static final Pattern PLAIN_TABLE = Pattern.compile(".*\\.[ct]sv");
+
     /** @param total 0 if the names don't say */
     private record Series(@Nullable Path folder, String prefix, long total) {}
 
     private Shards() {}
 
-    /** Refuses a series that lacks a file. Where that may be an empty one that was never written, it warns. */
-    static void requireAll(List<Folders.Found> files, Warnings warnings) {
+    /** Refuses a series that lacks a file, or a file's end. */
+    static void requireAll(List<Folders.Found> files) {
+        requireNoHole(files);
+        requireEnds(files);
+    }
+
+    private static void requireNoHole(List<Folders.Found> files) {
         Map<Series, NavigableSet<Long>> found = new LinkedHashMap<>();
         Set<Series> fromZero = new HashSet<>();
         for (Folders.Found file : files) {
@@ -43,7 +53,10 @@ final class Shards {
             if (total == 0) {
                 numbered = COUNTED.matcher(name);
                 // A name=value folder has files only from the tasks that had such rows.
-                if (!numbered.matches() || !file.inFolder() || isPartition(folder)) {
+                if (!numbered.matches()
+                        || !file.inFolder()
+                        || isPartition(folder)
+                        || JobMarkers.isListed(file.path())) {
                     continue;
                 }
             }
@@ -53,14 +66,43 @@ final class Shards {
                 fromZero.add(series);
             }
         }
-        found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series), warnings));
+        found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series)));
+    }
+
+    /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike. */
+    private static void requireEnds(List<Folders.Found> files) {
+        Map<Boolean, Path> byEnding = new HashMap<>();
+        for (Folders.Found file : files) {
+            String name = file.path().getFileName().toString();
+            if (file.bytes() > 0
+                    && PLAIN_TABLE.matcher(name).matches()
+                    && (WITH_TOTAL.matcher(name).matches()
+                            || COUNTED.matcher(name).matches())) {
+                byEnding.putIfAbsent(endsWithLineBreak(file), file.path());
+            }
+        }
+        if (byEnding.size() > 1) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    byEnding.get(false) + " ends within a line, unlike " + byEnding.get(true)
+                            + ", so it seems cut short. Copy it again, or to push it as it is, add --confirm");
+        }
+    }
+
+    private static boolean endsWithLineBreak(Folders.Found file) {
+        try (RandomAccessFile content = new RandomAccessFile(file.path().toFile(), "r")) {
+            content.seek(file.bytes() - 1);
+            return content.read() == '\n';
+        } catch (IOException e) {
+            throw Source.unreadable(file.path().toString(), e);
+        }
     }
 
     private static boolean isPartition(@Nullable Path folder) {
         return folder != null && String.valueOf(folder.getFileName()).contains("=");
     }
 
-    private static void check(Series series, NavigableSet<Long> numbers, boolean hasZero, Warnings warnings) {
+    private static void check(Series series, NavigableSet<Long> numbers, boolean hasZero) {
         boolean fromZero = hasZero || numbers.first() == 0 || (series.total > 0 && numbers.last() < series.total);
         long first = fromZero ? 0 : series.total > 0 ? 1 : numbers.first();
         long expected = series.total > 0 ? series.total : numbers.last() - first + 1;
@@ -74,9 +116,9 @@ final class Shards {
         Path folder = series.folder == null ? Path.of("") : series.folder;
         String hole = "%s* has %d of %d shards: number %d is missing"
                 .formatted(folder.resolve(series.prefix), numbers.size(), expected, missing);
-        if (series.total > 0 || !Files.exists(folder.resolve(JobMarkers.SUCCESS))) {
-            throw new TarnException(ErrorCode.INVALID, hole + ". To push without it, add --confirm");
-        }
-        warnings.once(hole, () -> hole + ". Spark writes no file for an empty part; otherwise its rows are lost");
+        String advice = series.total == 0 && Files.exists(folder.resolve(JobMarkers.SUCCESS))
+                ? ". Spark writes no file for an empty part. If that is why, name the files, as in part-*, or add --confirm"
+                : ". To push without it, add --confirm";
+        throw new TarnException(ErrorCode.INVALID, hole + advice);
     }
 }

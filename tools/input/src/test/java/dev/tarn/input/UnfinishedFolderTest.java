@@ -90,12 +90,34 @@ class UnfinishedFolderTest {
     }
 
     @Test
-    void aFinishedJobMaySkipEmptyPartsUnlessItsChecksumsTellOtherwise() throws IOException {
+    void aFinishedJobMayHaveLostAPartSince() throws IOException {
         rows("part-00000.csv", "part-00002.csv");
         write("_SUCCESS", "");
-        write(".part-00000.csv.crc", "x".repeat(12));
-        assertThat(load().warnings()).singleElement().asString().contains("number 1 is missing");
+        assertThatThrownBy(this::load).hasMessageContainingAll("number 1 is missing", "empty part", "--confirm");
+        assertThat(Loaded.from(keyedBy("id"), written, null, null).rows()).hasSize(2);
+    }
 
+    @Test
+    void aCommitThatListsThePartsShowsAHoleToBeHarmless() throws IOException {
+        rows("part-00000-tid-2-a.csv", "part-00002-tid-2-a.csv");
+        write("_committed_2", "{\"added\":[\"part-00000-tid-2-a.csv\",\"part-00002-tid-2-a.csv\"]}");
+        assertThat(load().rows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-0000%d.csv", "day=1/part-0000%d-a.tsv", "a-%d-of-2.csv"})
+    void refusesAPartThatEndsWithinALineUnlikeTheOthers(String name) throws IOException {
+        write(name.formatted(0), "id,n\n1,12345\n");
+        write(name.formatted(1), "id,n\n2,123");
+        assertThatThrownBy(this::load).hasMessageContainingAll(name.formatted(1), "cut short", "--confirm");
+        write(name.formatted(0), "id,n\n1,12345");
+        assertThat(load().rows()).hasSize(2);
+    }
+
+    @Test
+    void checksumsShowAPartThatIsMissingOrShort() throws IOException {
+        rows("part-00000.csv", "part-00002.csv");
+        write(".part-00000.csv.crc", "x".repeat(12));
         write(".part-00001.csv.crc", "x".repeat(16));
         assertThatThrownBy(this::load).hasMessageContaining("lacks part-00001.csv");
         rows("part-00001.csv");

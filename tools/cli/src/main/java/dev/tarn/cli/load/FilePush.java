@@ -101,7 +101,8 @@ public final class FilePush {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         PushColumns columns = job.checkColumns(schemas, input.declaredColumns(), options);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
-        if (!List.of(options).contains(PushJob.Option.CONFIRM)) {
+        boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
+        if (!confirmed) {
             schemas.requireShown();
             codec = codec.newestOnly();
         }
@@ -110,11 +111,7 @@ public final class FilePush {
         }
         List<TaskResult> results = write(input, files.bytes(), codec);
         files.requireUnchanged();
-        // JSON may leave out a null, so this is no proof of a mistake.
-        List<String> unseen = columns.addLacked(input.notInJson());
-        if (!unseen.isEmpty()) {
-            notes.accept("Warning: no row has " + unseen + ", which the dataset serves.");
-        }
+        columns.checkJson(input.notInJson(), confirmed);
         job.checkKeyCount(results, options);
         schemas.register(admin, job);
         sealing = true;
