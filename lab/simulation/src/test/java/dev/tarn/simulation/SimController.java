@@ -34,7 +34,8 @@ final class SimController extends SimNode {
         controller = Controller.start(
                 world.cluster,
                 config,
-                new Controller.Environment(started, wallClock, ClockDoubts.NONE, log, log, new SimpleMeterRegistry()),
+                new Controller.Environment(
+                        started, wallClock, ClockDoubts.NONE, log, log, Runnable::run, new SimpleMeterRegistry()),
                 RebuildBudget.DEFAULT);
     }
 

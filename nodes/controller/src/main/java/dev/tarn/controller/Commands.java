@@ -18,25 +18,31 @@ import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Carries out users' commands: does what needs the log or a clock, and leaves the verdict to the fold. */
 final class Commands {
     private static final int COMMANDS_AT_ONCE = 256;
+    /** Slow checks leave room for other commands. */
+    private static final int CHECKS_AT_ONCE = COMMANDS_AT_ONCE / 2;
 
     private final Loop loop;
     private final Cuts cuts;
     private final Padding padding;
     private final ControlLog log;
     private final LogAdmin admin;
+    private final Executor schemaChecks;
     private int running;
+    private int checking;
 
-    Commands(Loop loop, Cuts cuts, Padding padding, ControlLog log, LogAdmin admin) {
+    Commands(Loop loop, Cuts cuts, Padding padding, ControlLog log, LogAdmin admin, Executor schemaChecks) {
         this.loop = loop;
         this.cuts = cuts;
         this.padding = padding;
         this.log = log;
         this.admin = admin;
+        this.schemaChecks = schemaChecks;
     }
 
     /** Completes with an offset from which on the state holds the command's effect. Call it on the loop. */
@@ -139,12 +145,10 @@ final class Commands {
 
     private CompletableFuture<Long> addSchema(Command command) {
         int known = schemaCount(command);
-        return prepared(() -> CompletableFuture.completedFuture(checkSchema(command)))
-                .exceptionallyCompose(failure -> {
-                    boolean raced =
-                            TarnException.from(failure).code() == ErrorCode.UNAVAILABLE && schemaCount(command) > known;
-                    return raced ? addSchema(command) : CompletableFuture.failedFuture(failure);
-                });
+        return prepared(() -> checkSchema(command)).exceptionallyCompose(failure -> {
+            boolean raced = TarnException.from(failure).code() == ErrorCode.UNAVAILABLE && schemaCount(command) > known;
+            return raced ? addSchema(command) : CompletableFuture.failedFuture(failure);
+        });
     }
 
     private int schemaCount(Command command) {
@@ -153,21 +157,39 @@ final class Commands {
                 .orElse(0);
     }
 
-    private Command checkSchema(Command asked) {
+    private CompletableFuture<Command> checkSchema(Command asked) {
         Dataset dataset = dataset(asked);
         Command command = asked.toBuilder()
                 .setDatasetId(dataset.getId())
                 .setSchemasChecked(dataset.getSchemasCount())
                 .build();
         rehearse(command);
-        if (!dataset.getSchemasList().contains(command.getAddSchema())) {
-            if (asked.hasExtendsSchemas() && asked.getExtendsSchemas() != dataset.getSchemasCount()) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
-            }
-            DatasetCodec.of(dataset).schemas().checkNext(command.getAddSchema());
+        if (dataset.getSchemasList().contains(command.getAddSchema())) {
+            return CompletableFuture.completedFuture(command);
         }
-        return command;
+        if (asked.hasExtendsSchemas() && asked.getExtendsSchemas() != dataset.getSchemasCount()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
+        }
+        return checkNext(dataset, command.getAddSchema())
+                .thenApply(_ -> command)
+                .exceptionallyCompose(refused -> log.catchUp().thenCompose(_ -> {
+                    Dataset now = dataset(asked);
+                    boolean wasBehind =
+                            now.getId() != dataset.getId() || now.getSchemasCount() != dataset.getSchemasCount();
+                    return wasBehind ? checkSchema(asked) : CompletableFuture.failedFuture(refused);
+                }));
+    }
+
+    /** Against a long history it takes seconds, in which the loop would send no heartbeat. */
+    private CompletableFuture<Void> checkNext(Dataset dataset, String schema) {
+        if (checking >= CHECKS_AT_ONCE) {
+            throw new TarnException(ErrorCode.OVERLOADED, "This controller is busy with other schemas");
+        }
+        checking++;
+        return CompletableFuture.runAsync(
+                        () -> DatasetCodec.of(dataset).schemas().checkNext(schema), schemaChecks)
+                .whenCompleteAsync((_, _) -> checking--, loop);
     }
 
     private CompletableFuture<Command> beginPush(Command asked) {

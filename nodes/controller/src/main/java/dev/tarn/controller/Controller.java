@@ -33,6 +33,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +76,7 @@ public final class Controller implements CallHandler, AutoCloseable {
             ClockDoubts clockDoubts,
             Log log,
             LogAdmin admin,
+            Executor schemaChecks,
             MeterRegistry meters) {}
 
     private Controller(
@@ -97,7 +99,12 @@ public final class Controller implements CallHandler, AutoCloseable {
                 new Founding(environment.log(), admin, witnesses, Memberships.of(cluster), new CompletableFuture<>()));
         wallClock = environment.wallClock();
         commands = new Commands(
-                loop, new Cuts(cluster, environment, log), new Padding(loop, environment.log()), log, admin);
+                loop,
+                new Cuts(cluster, environment, log),
+                new Padding(loop, environment.log()),
+                log,
+                admin,
+                environment.schemaChecks());
         int rank = Math.max(0, cluster.nodes(Role.CONTROLLER, node.region()).indexOf(node));
         standby = new Standby(node, rank, loop, log);
         lastTickMs = loop.nowMs();

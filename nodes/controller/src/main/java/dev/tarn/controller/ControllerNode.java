@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,8 @@ public final class ControllerNode implements RunningNode {
 
     private final ScheduledExecutorService noting = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("tarn-controller-note").factory());
+    private final ExecutorService schemaChecks = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("tarn-controller-schemas").factory());
     private final ThreadLoop loop;
     private final NettyTransport transport;
     private final KafkaLog log;
@@ -50,7 +53,13 @@ public final class ControllerNode implements RunningNode {
                 cluster,
                 node,
                 new Controller.Environment(
-                        loop, InstantSource.system(), ClockDoubts.of(admin::logNodes, transport), log, admin, meters),
+                        loop,
+                        InstantSource.system(),
+                        ClockDoubts.of(admin::logNodes, transport),
+                        log,
+                        admin,
+                        schemaChecks,
+                        meters),
                 Boolean.parseBoolean(System.getenv(Limits.UNLIMITED_BUDGETS))
                         ? RebuildBudget.UNLIMITED
                         : RebuildBudget.DEFAULT,
@@ -98,6 +107,7 @@ public final class ControllerNode implements RunningNode {
             server.close();
         }
         noting.shutdown();
+        schemaChecks.shutdownNow();
         controller.close();
         log.close();
         admin.close();

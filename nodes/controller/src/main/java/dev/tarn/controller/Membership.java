@@ -264,7 +264,8 @@ final class Membership {
                 .map(member -> {
                     Server server = describe(member);
                     boolean drained = server.getDrained() && (member.leaving || member.places.isEmpty());
-                    return new Host(server.getName(), server.getZone(), member.status, drained);
+                    String machine = server.getAddress().replaceFirst(":\\d+$", "");
+                    return new Host(server.getName(), machine, server.getZone(), member.status, drained);
                 })
                 .toList();
     }

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -61,6 +62,7 @@ final class FakeCluster implements Transport {
     final List<ClockDoubt> doubts = new ArrayList<>();
     long wallErrorMs;
     boolean deletesFail;
+    Executor schemaChecks = Runnable::run;
     LongSupplier brokerErrorMs = () -> 0;
     final MemoryLog log = new MemoryLog(loop, () -> wallMs() + brokerErrorMs.getAsLong());
     final MemoryConnection admin = log.connect();
@@ -191,6 +193,7 @@ final class FakeCluster implements Transport {
                         (_, method, args) -> deletesFail && method.getName().equals("delete")
                                 ? CompletableFuture.failedFuture(new TarnException(ErrorCode.UNAVAILABLE, "No answer"))
                                 : method.invoke(connection, args)),
+                check -> schemaChecks.execute(check),
                 new SimpleMeterRegistry());
         controllers.put(
                 name,

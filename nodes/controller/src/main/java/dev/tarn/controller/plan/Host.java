@@ -1,7 +1,7 @@
 package dev.tarn.controller.plan;
 
 /** A server as the planner sees it. */
-public record Host(String name, String zone, Status status, boolean drained) {
+public record Host(String name, String machine, String zone, Status status, boolean drained) {
     public enum Status {
         UP,
         /** Expected back, so it keeps its replicas. */

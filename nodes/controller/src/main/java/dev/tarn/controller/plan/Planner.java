@@ -1,17 +1,23 @@
 package dev.tarn.controller.plan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Decides the next step of a region's placement. It is a pure function of its input, and running it again after each
@@ -30,16 +36,38 @@ public final class Planner {
 
     private Planner(List<Host> hosts, Readiness readiness, RebuildBudget budget) {
         admission = new Admission(budget);
+        // In the order of their names, a machine's servers would all share their slices with the same two machines,
+        // which
+        // would each get half its load when it dies.
+        long machines = hosts.stream().map(Host::machine).distinct().count();
+        boolean mixed = machines > 1 && machines < hosts.size();
         Map<String, List<Host>> byZone = hosts.stream()
-                .sorted(Comparator.comparing(Host::name))
+                .sorted(Comparator.comparing((Host host) -> mixed ? scatter(host) : 0)
+                        .thenComparing(Host::name))
                 .collect(Collectors.groupingBy(Host::zone, TreeMap::new, Collectors.toList()));
         List<List<Host>> zones = List.copyOf(byZone.values());
         for (int rank = 0; nodes.size() < hosts.size(); rank++) {
-            for (int zone = 0; zone < zones.size(); zone++) {
+            List<Integer> order =
+                    new ArrayList<>(IntStream.range(0, zones.size()).boxed().toList());
+            if (mixed) {
+                mixInner(order, rank);
+            }
+            for (int zone : order) {
                 if (rank < zones.get(zone).size()) {
                     addNode(new Node(zones.get(zone).get(rank), nodes.size(), zone, readiness));
                 }
             }
+        }
+    }
+
+    private static long scatter(Host host) {
+        return KeyHash.of(host.name().getBytes(UTF_8));
+    }
+
+    /** Gives each zone other neighbours in each lap of the ring. The ends stay, so that none is near itself. */
+    private static void mixInner(List<Integer> zones, int lap) {
+        if (zones.size() > 3) {
+            Collections.shuffle(zones.subList(1, zones.size() - 1), new Random(lap));
         }
     }
 

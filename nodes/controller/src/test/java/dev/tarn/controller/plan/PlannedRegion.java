@@ -48,7 +48,7 @@ final class PlannedRegion implements Readiness {
     void addServers(int count) {
         for (int i = 0; i < count; i++) {
             String name = "s" + hosts.size();
-            hosts.put(name, new Host(name, "z" + hosts.size() % zones, Host.Status.UP, false));
+            hosts.put(name, new Host(name, name, "z" + hosts.size() % zones, Host.Status.UP, false));
         }
     }
 
@@ -59,7 +59,8 @@ final class PlannedRegion implements Readiness {
     }
 
     void set(String name, Host.Status status, boolean drained) {
-        hosts.put(name, new Host(name, hosts.get(name).zone(), status, drained));
+        hosts.put(
+                name, new Host(name, hosts.get(name).machine(), hosts.get(name).zone(), status, drained));
     }
 
     List<Place> plan() {

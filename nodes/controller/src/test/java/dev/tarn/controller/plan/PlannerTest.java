@@ -2,6 +2,9 @@ package dev.tarn.controller.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.protocol.Limits;
@@ -30,6 +33,42 @@ class PlannerTest {
         assertThat(region.spread(region.replicas())).isLessThanOrEqualTo(1);
         assertThat(region.spread(region.leaders())).isLessThanOrEqualTo(1);
         assertZonesApart(region);
+    }
+
+    /** With slices of whole machines, two others would each get half of its load. */
+    @ParameterizedTest
+    @CsvSource({"3", "6", "30"})
+    void theLoadOfAMachineWithManyServersFallsToManyOthers(int zones) {
+        PlannedRegion region = new PlannedRegion(0, zones, 900);
+        for (int i = 0; i < 300; i++) {
+            String machine = "m" + i / 10;
+            String name = machine + "-s" + i % 10;
+            region.hosts.put(name, new Host(name, machine, "z" + i / 10 % zones, Host.Status.UP, false));
+        }
+        assertThat(region.settle().copies).isZero();
+        assertThat(replicaSets(region)).hasSize(100);
+        assertThat(region.spread(region.replicas())).isZero();
+        assertZonesApart(region);
+
+        Multiset<List<String>> shared = HashMultiset.create();
+        for (Placement line : region.placements()) {
+            List<String> machines = line.getReplicasList().stream()
+                    .map(name -> region.hosts.get(name).machine())
+                    .toList();
+            shared.addAll(Lists.cartesianProduct(machines, machines));
+        }
+        int onEach = 900 * 3 / 30;
+        assertThat(shared.entrySet())
+                .filteredOn(pair ->
+                        !pair.getElement().getFirst().equals(pair.getElement().getLast()))
+                .allMatch(pair -> pair.getCount() <= onEach / 2);
+    }
+
+    @Test
+    void slicesThatWereMadeInAnotherOrderStay() {
+        PlannedRegion region = new PlannedRegion(60, 3, 180).settle();
+        region.hosts.replaceAll((name, host) -> new Host(name, host.zone(), host.zone(), host.status(), false));
+        assertThat(region.plan()).isEmpty();
     }
 
     @Test

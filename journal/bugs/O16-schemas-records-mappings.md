@@ -1,0 +1,26 @@
+# O16: a long history of schemas, a record that throws, and a log's mappings
+
+**Found by** a reviewer, a model: report review.md, B16, B10 and B18, from the manual.
+
+## A long history of schemas stalled the controller
+
+**How it showed.** Checking a schema of 45,000 fields against 1,000 of 130 took 2.9 s of CPU, and a standby takes over after
+2.5 s. Any writer could ask for that, again and again. This was measured on the check alone.
+
+**Cause.** The check ran on the controller's loop.
+
+**Fix.** It has a thread of its own. The fold already refuses a schema that was checked against an older history, and it is then
+checked again. Checks take at most half of the places for commands.
+
+**Cost.** None. Other datasets' new schemas still wait behind a long check.
+
+**Test.** `SchemaChecksTest.theControllerWorksOnDuringACheck`, which failed before.
+
+## A record that makes a replica throw
+
+**Not reproduced.** No such record is known. Replicas skip and count those that are malformed, and the fuzz tests of records have
+found none that throws. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files with
+an honest lag.
+
+**Why it stays so.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
+The way out is a release that mends the bug.
