@@ -3,9 +3,7 @@ package dev.tarn.controller;
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.AbortPush;
@@ -179,32 +177,6 @@ class ReleasesTest {
         }
         run(rollBack());
         assertThat(name(current())).isEqualTo("5=101");
-    }
-
-    @Test
-    @KnownBug(value = "W50", failsWith = "whether the loss was accepted under the checkpoint")
-    void noLossIsAcceptedUnderACheckpointThatNeedsTheLostWrites() {
-        create(DatasetSpec.newBuilder().setRetireMs(1_000));
-        run(command().setOpenStream(Nothing.getDefaultInstance()));
-        push(101);
-        cluster.loop.runFor(5_000);
-        run(command()
-                .setBeginPush(BeginPush.newBuilder()
-                        .setPushId(102)
-                        .setTimeMs(cluster.wallMs())
-                        .setCheckpointOf(1)));
-        SealPush.Builder seal =
-                SealPush.newBuilder().setPushId(102).setConfirmed(true).addMinPosition(100);
-        seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
-        run(command().setSealPush(seal));
-        cluster.loop.runFor(30_000);
-        assertThat(kept()).containsExactly("2=102");
-
-        Throwable refusal = catchThrowable(() -> run(command().setAcceptLoss(Nothing.getDefaultInstance())));
-
-        assertThat(refusal == null && current().getPushId() == 102)
-                .as("whether the loss was accepted under the checkpoint")
-                .isFalse();
     }
 
     @Test

@@ -88,7 +88,7 @@ final class Checkpointer {
                 state.getNextOffset() - current.getActivatedOffset());
         long ageMs = heartbeats * States.HEARTBEAT_MS / Math.max(1, state.getRegionsCount());
         return dataset.getStreamed()
-                && States.upgraded(state)
+                && States.inFormat(state, 3)
                 && ageMs >= intervalMs(dataset.getSpec())
                 && dataset.getPushesList().stream().noneMatch(States::running);
     }

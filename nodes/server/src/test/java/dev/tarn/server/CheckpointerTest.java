@@ -17,7 +17,8 @@ class CheckpointerTest {
                 .setSpec(DatasetSpec.newBuilder().setCheckpointMs(100 * States.HEARTBEAT_MS))
                 .addVersions(Version.newBuilder().setActivatedOffset(70).setActivatedHeartbeats(50))
                 .build();
-        ClusterState.Builder busy = ClusterState.newBuilder().setLogId(1).setNextOffset(10_000);
+        ClusterState.Builder busy =
+                ClusterState.newBuilder().setLogId(1).setRaisedFormat(3).setNextOffset(10_000);
         assertThat(Checkpointer.due(busy.setHeartbeats(149).build(), dataset)).isFalse();
         assertThat(Checkpointer.due(busy.setHeartbeats(150).build(), dataset)).isTrue();
     }

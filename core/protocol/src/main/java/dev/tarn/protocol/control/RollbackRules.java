@@ -57,7 +57,7 @@ final class RollbackRules {
     }
 
     /**
-     * A checkpoint leaves out the keys that were written again after its cut, and the log may have lost those writes. So
+     * The log may have lost a checkpoint too, and one of release 0.2.0 needs writes after its cut that may be lost. So
      * the oldest kept version that reads the same takes the place of the current one, and none is left to roll back to.
      */
     static void leaveCheckpoints(Dataset.Builder dataset, long offset) {

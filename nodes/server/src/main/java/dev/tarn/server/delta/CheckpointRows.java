@@ -7,7 +7,9 @@ import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.OrderColumn;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup.ColdPagePolicy;
@@ -15,55 +17,57 @@ import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one partition's {@link Checkpoint}: what a version's writes below a later cut come to. It folds them anew from
- * the replica's segments, into a scratch store, while the stream goes on. So each write counts once, either here or
- * after the cut.
+ * Makes one partition's {@link Checkpoint} from a snapshot of a version, while the stream goes on. Compaction leaves no
+ * way to tell what the rows were at the cut, and the log may yet lose what came after it. So each key has all its writes
+ * below the snapshot's position, and its delta bears that position, which keeps them from being folded in again.
  *
- * <p>A key that has been put or deleted since the cut may be left out, and a field that has been set again. A replica
- * must therefore have reached the position at which the writing ended. It blocks, and is for one thread at a time.
+ * <p>A replica must have passed that position to serve it. It blocks, and is for one thread at a time.
  */
 public final class CheckpointRows implements AutoCloseable {
-    private final Layers live;
-    private final Dataset dataset;
+    private final Layers snapshot;
     private final long mark;
     private final long cut;
     private final int inlineBytes;
-    private final DeltaStore scratch;
+    private final @Nullable OrderColumn order;
     private final RowReader reader;
     private final StreamedKeys keys;
-    private final ClockAtCut clockAtCut;
     private final Queue<StreamEntry> entries = new ArrayDeque<>();
     private final Queue<PendingPart> parts = new ArrayDeque<>();
-    private boolean folded;
     private long addedKeys;
 
     private record PendingPart(byte[] key, int number, Part source) {}
 
-    /** @param directory for the scratch store, which closing deletes */
-    public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Path directory, Sizes sizes) {
-        this.live = live;
-        this.dataset = dataset;
+    /** Nothing may be applied to the version's stores during this call. Throws UNAVAILABLE unless they have it whole. */
+    public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Sizes sizes) {
+        StreamState state = live.stream().state();
+        if (!state.complete() || state.trim() > live.cut()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica no longer serves the checkpoint's version");
+        }
         this.cut = cut;
         mark = pushId;
         inlineBytes = DeltaStore.inlineBytes(sizes);
-        clockAtCut = new ClockAtCut(live.stream(), cut);
-        scratch = DeltaStore.open(directory, live.stream(), live.beneath(), sizes);
-        reader = new RowReader(scratch.layers(), DatasetCodec.of(dataset), ColdPagePolicy.MAP);
-        keys = new StreamedKeys(scratch.layers(), cut, sizes.bulkChunk());
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        order = dataset.getSpec().getOrderBy().isEmpty() ? null : codec.orderColumn();
+        snapshot = live.snapshot();
+        reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
+        keys = new StreamedKeys(snapshot, sizes.bulkChunk());
+    }
+
+    public long position() {
+        return snapshot.stream().state().position();
     }
 
     /** Does a bounded piece of the work, which gives at most one key and value. False if all was done. */
     public boolean step(BiConsumer<byte[], byte[]> output) {
-        if (!folded) {
-            folded = !scratch.store().compact() && !scratch.catchUp(cut, dataset);
-        } else if (!parts.isEmpty()) {
+        if (!parts.isEmpty()) {
             PendingPart part = parts.remove();
             output.accept(
                     Checkpoint.partKey(mark, part.key(), part.number()),
@@ -81,10 +85,6 @@ public final class CheckpointRows implements AutoCloseable {
         return parts.isEmpty() && entries.isEmpty();
     }
 
-    public long scratchBytes() {
-        return scratch.store().diskBytes();
-    }
-
     /** How many more keys there are with the checkpoint than without. */
     public long addedKeys() {
         return addedKeys;
@@ -93,46 +93,40 @@ public final class CheckpointRows implements AutoCloseable {
     private void write(StreamEntry entry, BiConsumer<byte[], byte[]> output) {
         byte[] key = entry.key();
         boolean pushed = reader.seemsPushed(key);
-        if (entry.kind() == Kind.PUT) {
+        if (entry.kind() == Kind.PUT && entry.offset() < cut) {
             addedKeys += pushed ? 0 : 1;
             output.accept(
                     key,
-                    entry.offset() < 0 ? entry.value() : live.beneath().coding().encodeStreamed(entry.value()));
+                    entry.offset() < 0
+                            ? entry.value()
+                            : snapshot.beneath().coding().encodeStreamed(entry.value()));
             return;
         }
-        Delta delta = withoutExpired(key, reader.delta(entry));
+        Delta found = reader.delta(entry);
+        // What has expired must go, since its stamp puts the record that expired it out of sight.
+        Delta delta = Deltas.hasExpired(found, snapshot.stream().state().clock()) ? Deltas.expired(found) : found;
+        Delta.Builder stamped = delta.toBuilder().setOffset(position());
+        if (order != null && entry.kind() == Kind.PUT) {
+            order.ofValue(ByteBuffer.wrap(PackedValues.unpack(entry.value()))).ifPresent(stamped::setOrder);
+        }
         if (delta.getRow().hasPut()) {
             try {
-                delta = delta.toBuilder()
-                        .setRow(StoredWrites.inline(reader.load(key, delta.getRow())))
-                        .build();
+                stamped.setRow(StoredWrites.inline(reader.load(key, delta.getRow())));
             } catch (RowReader.Overwritten _) {
-                if (live.stream().offsetOf(key) < cut) {
-                    throw new TarnException(ErrorCode.CORRUPT, "A delta names a put that its stream store lacks");
-                }
-                return;
+                throw new TarnException(ErrorCode.CORRUPT, "A delta names a put that its stream store lacks");
             }
         }
         boolean holdsData = delta.hasRow() || delta.getChangesCount() > 0;
         boolean hidesRow = pushed && delta.getHidesBase();
         addedKeys += holdsData ? (pushed ? 0 : 1) : (hidesRow ? -1 : 0);
-        if (holdsData || hidesRow || delta.hasOrder()) {
+        // Even an empty delta must stay if the stream has writes of the key from the cut on, be they only late ones.
+        if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut) {
             output.accept(
                     key,
                     Checkpoint.deltaValue(
-                            mark, renumber(key, withPlainRuns(key, delta)).toByteString()));
+                            mark,
+                            renumber(key, withPlainRuns(key, stamped.build())).toByteString()));
         }
-    }
-
-    /**
-     * What had expired at the cut must go, since a replica that starts there never sees the record that expired it. So
-     * may what has expired by now with no update since the cut, unless its order may have kept one out.
-     */
-    private Delta withoutExpired(byte[] key, Delta delta) {
-        StreamState now = live.stream().state();
-        boolean expired = Deltas.hasExpired(delta, clockAtCut.of(key))
-                || (!delta.hasOrder() && Deltas.hasExpired(delta, now.clock()) && live.deltaOffset(key) < cut);
-        return expired ? Deltas.expired(delta) : delta;
     }
 
     /** Readers of release 0.2.0 know no part of several runs. */
@@ -153,15 +147,12 @@ public final class CheckpointRows implements AutoCloseable {
             }
             int number = parts.size();
             parts.add(new PendingPart(key, number, part));
-            return part.toBuilder()
-                    .setNumber(number)
-                    .setOffset(delta.getOffset())
-                    .build();
+            return part.toBuilder().setNumber(number).setOffset(-1).build();
         });
     }
 
     @Override
     public void close() {
-        scratch.store().delete();
+        snapshot.close();
     }
 }

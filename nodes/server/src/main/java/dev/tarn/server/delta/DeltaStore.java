@@ -53,14 +53,14 @@ public final class DeltaStore implements AutoCloseable {
         return store;
     }
 
-    /** Folds in some more of what the stream store holds below an offset. False if there was no more. */
-    public boolean catchUp(long end, Dataset dataset) {
+    /** Folds in some more of what the stream store holds. False if there was no more. */
+    public boolean catchUp(Dataset dataset) {
         closeBehind = false;
-        long goal = Math.min(end, layers.stream().state().position());
+        long goal = layers.stream().state().position();
         position = layers.stream().nextWith(StoredWrites.FOLDED, position);
-        FeedChunk chunk = position < end ? layers.stream().readFeed(position, sizes.bulkChunk()) : null;
+        FeedChunk chunk = layers.stream().readFeed(position, sizes.bulkChunk());
         if (chunk != null) {
-            fold(chunk, Math.min(end, chunk.to()), dataset);
+            fold(chunk, dataset);
         }
         closeBehind = position >= goal;
         return chunk != null;
@@ -73,16 +73,12 @@ public final class DeltaStore implements AutoCloseable {
 
     /** Takes the chunk that the stream has just stored, once it has caught up. If this fails, it may be called again. */
     public void fold(FeedChunk chunk, Dataset dataset) {
-        fold(chunk, chunk.to(), dataset);
-    }
-
-    private void fold(FeedChunk chunk, long end, Dataset dataset) {
         completeAt = Math.max(completeAt, chunk.end().completeAt());
         // Past the cut the version is no longer kept, though this server may not have heard so.
         boolean kept = layers.stream().state().trim() <= layers.cut();
         DeltaDraft draft = null;
         for (StreamEntry entry : chunk.entries(StoredWrites.FOLDED)) {
-            if (kept && entry.offset() >= position && entry.offset() < end) {
+            if (kept && entry.offset() >= position) {
                 // A large delta is not written anew for each of its writes.
                 if (draft != null && draft.bytes() >= sizes.liveChunk() && !draft.holds(entry.key())) {
                     write(draft, entry.offset());
@@ -93,9 +89,9 @@ public final class DeltaStore implements AutoCloseable {
             }
         }
         if (draft != null) {
-            write(draft, end);
+            write(draft, chunk.to());
         }
-        position = Math.max(position, end);
+        position = Math.max(position, chunk.to());
     }
 
     private void write(DeltaDraft draft, long to) {

@@ -61,6 +61,25 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         return new Source(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
     }
 
+    /** Layers that stay as these are now, until they are closed. Nothing may be applied during this call. */
+    Layers snapshot() {
+        StreamStore frozen = stream.snapshot();
+        try {
+            return new Layers(frozen, deltas == null ? null : deltas.snapshot(), beneath);
+        } catch (RuntimeException e) {
+            frozen.close();
+            throw e;
+        }
+    }
+
+    /** For a snapshot. */
+    void close() {
+        if (deltas != null) {
+            deltas.close();
+        }
+        stream.close();
+    }
+
     /** The offset of the key's delta, or -1. */
     public long deltaOffset(byte[] key) {
         return deltas == null ? -1 : deltas.offsetOf(key);

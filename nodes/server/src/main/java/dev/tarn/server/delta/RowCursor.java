@@ -11,7 +11,6 @@ import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
-import dev.tarn.store.StreamStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -62,16 +61,9 @@ public final class RowCursor implements AutoCloseable {
     /** Nothing may be applied to the version's stores during this call. */
     public RowCursor(Layers live, DatasetCodec codec) {
         this.codec = codec;
-        StreamStore deltas = live.deltas();
-        StreamStore stream = live.stream().snapshot();
-        try {
-            snapshot = new Layers(stream, deltas == null ? null : deltas.snapshot(), live.beneath());
-        } catch (RuntimeException e) {
-            stream.close();
-            throw e;
-        }
+        snapshot = live.snapshot();
         reader = new RowReader(snapshot, codec, ColdPagePolicy.MAP);
-        streamed = new StreamedKeys(snapshot, position(), STEP_BYTES);
+        streamed = new StreamedKeys(snapshot, STEP_BYTES);
         Base base = live.beneath().base();
         pushed = base == null ? null : new BaseScan(base);
     }
@@ -147,10 +139,6 @@ public final class RowCursor implements AutoCloseable {
 
     @Override
     public void close() {
-        StreamStore deltas = snapshot.deltas();
-        if (deltas != null) {
-            deltas.close();
-        }
-        snapshot.stream().close();
+        snapshot.close();
     }
 }

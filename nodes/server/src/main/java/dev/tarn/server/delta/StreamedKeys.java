@@ -10,20 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Goes through the keys that a version's stream and checkpoint have, a step at a time, and gives each one's delta, put
- * or delete once. The deltas must stand still. If the stream goes on, the keys that it puts or deletes may be left out.
+ * or delete once. It reads a snapshot.
  */
 final class StreamedKeys {
     private final Layers layers;
-    private final long end;
     private final int stepBytes;
     private final @Nullable BaseScan checkpointScan;
     private long inDeltas;
     private long inStream;
 
-    /** @param end where the deltas reach to */
-    StreamedKeys(Layers layers, long end, int stepBytes) {
+    StreamedKeys(Layers layers, int stepBytes) {
         this.layers = layers;
-        this.end = end;
         this.stepBytes = stepBytes;
         Checkpoint checkpoint = layers.beneath().checkpoint();
         checkpointScan = checkpoint == null ? null : new BaseScan(checkpoint.rows());
@@ -54,12 +51,12 @@ final class StreamedKeys {
     }
 
     private boolean stepInStream(Consumer<StreamEntry> action) {
-        FeedChunk chunk = inStream < end ? layers.stream().readFeed(inStream, stepBytes) : null;
+        FeedChunk chunk = layers.stream().readFeed(inStream, stepBytes);
         if (chunk == null) {
             return false;
         }
         layers.stream().lastEntries(chunk).stream()
-                .filter(entry -> entry.offset() < end && entry.offset() > layers.deltaOffset(entry.key()))
+                .filter(entry -> entry.offset() > layers.deltaOffset(entry.key()))
                 .forEach(action);
         inStream = chunk.to();
         return true;

@@ -1,18 +1,19 @@
 package dev.tarn.server.feed;
 
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.CheckpointPart;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.control.States;
 import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
-import dev.tarn.store.StreamState;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +32,13 @@ final class CheckpointWriter {
     private final StreamWriter writer;
     private final Push push;
     private final HeldVersion source;
-    private final Path scratchDir;
     private final BlockBuilder builder;
     private final CompletableFuture<CheckpointPart> result = new CompletableFuture<>();
     private volatile @Nullable CheckpointRows rows;
+    private volatile long snapshotPosition;
     private long endOffset;
 
-    /** {@code last} is set in the last step. */
+    /** {@code last} is set in the last step, but for its position. */
     private record Step(List<byte[]> blocks, CheckpointPart.@Nullable Builder last) {
         long bytes() {
             return blocks.stream().mapToLong(block -> block.length).sum();
@@ -52,12 +53,13 @@ final class CheckpointWriter {
         target = base.activity();
         writer = replica.writer();
         push = base.push();
+        // A server of release 0.2.0 would misplace the parts of these deltas in the next checkpoint.
+        States.requireFormat(replica.host().state().get(), 3, "A checkpoint");
         HeldVersion held = push.hasOver() ? replica.view().version(push.getCheckpointOf()) : null;
         if (held == null || !replica.view().serving() || replica.position() < Math.max(cut(), held.minPosition())) {
             throw new TarnException(ErrorCode.UNAVAILABLE, replica + " is not ready to write that checkpoint");
         }
         source = held;
-        scratchDir = replica.deltas().scratchDir(attempt);
         builder = new BlockBuilder(attempt);
     }
 
@@ -92,10 +94,28 @@ final class CheckpointWriter {
             step();
         } else {
             cleanUp();
-            result.complete(step.last()
-                    .setManifest(builder.totals().toManifest(endOffset))
-                    .build());
+            finish(step.last().setManifest(builder.totals().toManifest(endOffset)));
         }
+    }
+
+    /** A mark lies past the snapshot's position, so a replica that has reached it has seen the deltas' stamp. */
+    private void finish(CheckpointPart.Builder part) {
+        Dataset dataset = replica.dataset();
+        resources
+                .log()
+                .append(Topic.stream(dataset), replica.id().partition(), StreamMarks.heartbeat(dataset))
+                .whenCompleteAsync(
+                        (mark, failure) -> {
+                            if (failure != null) {
+                                result.completeExceptionally(TarnException.from(failure));
+                            } else if (mark < snapshotPosition) {
+                                result.completeExceptionally(new TarnException(
+                                        ErrorCode.UNAVAILABLE, "The log has lost records that " + replica + " holds"));
+                            } else {
+                                result.complete(part.setPosition(mark + 1).build());
+                            }
+                        },
+                        resources.loop());
     }
 
     private void cleanUp() {
@@ -122,12 +142,11 @@ final class CheckpointWriter {
     private Step nextBlocks() {
         CheckpointRows from = rows;
         if (from == null) {
-            from = new CheckpointRows(
-                    source.layers(), replica.dataset(), push.getId(), cut(), scratchDir, resources.sizes());
+            from = writer.checkpoint(source.layers(), push.getId(), cut(), resources.sizes());
+            snapshotPosition = from.position();
             rows = from;
         }
         List<byte[]> blocks = new ArrayList<>();
-        long scratchBefore = from.scratchBytes();
         boolean more;
         do {
             more = from.step((key, value) -> {
@@ -139,22 +158,13 @@ final class CheckpointWriter {
         } while (more
                 && !from.readsNext()
                 && new Step(blocks, null).bytes() < resources.sizes().bulkChunk());
-        if (from.scratchBytes() > scratchBefore) {
-            replica.host().room().takeForBase(from.scratchBytes() - scratchBefore);
-        }
         if (more) {
             return new Step(blocks, null);
         }
         if (!builder.isEmpty()) {
             blocks.add(builder.finish());
         }
-        StreamState state = writer.settledState();
-        if (!state.complete() || state.trim() > source.cut()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica stopped serving version " + source.number());
-        }
-        return new Step(
-                blocks,
-                CheckpointPart.newBuilder().setPosition(state.position()).setAddedKeys(from.addedKeys()));
+        return new Step(blocks, CheckpointPart.newBuilder().setAddedKeys(from.addedKeys()));
     }
 
     private long cut() {

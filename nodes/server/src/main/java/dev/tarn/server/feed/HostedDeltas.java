@@ -27,7 +27,9 @@ final class HostedDeltas {
     /** Release 0.2.0 folded by other rules, so its deltas are made again. */
     private static final String OLD_DIRECTORY = "deltas";
 
-    private static final String SCRATCH = "scratch";
+    /** Where that release folded its checkpoints. */
+    private static final String OLD_SCRATCH = "scratch";
+
     private static final long RETRY_MS = 1_000;
 
     private final HostedReplica replica;
@@ -78,11 +80,6 @@ final class HostedDeltas {
 
     List<StreamStore> stores() {
         return open.values().stream().map(DeltaStore::store).toList();
-    }
-
-    /** For a checkpoint's store. Those that a crash has left are deleted at the start. */
-    Path scratchDir(long id) {
-        return directory(SCRATCH).resolve(name(id));
     }
 
     /** Blocks. Call it once no job runs any more. */
@@ -169,7 +166,7 @@ final class HostedDeltas {
             replica.host().room().takeForStream(replica.id().datasetId(), grownBytes);
         }
         long bytesBefore = deltas.store().diskBytes();
-        deltas.catchUp(Long.MAX_VALUE, dataset);
+        deltas.catchUp(dataset);
         grownBytes = deltas.isCloseBehind() ? 0 : deltas.store().diskBytes() - bytesBefore;
     }
 
@@ -177,7 +174,7 @@ final class HostedDeltas {
     private void sweep(Set<Long> kept) {
         ServerDisk disk = replica.host().disk();
         if (sweptFor.isEmpty()) {
-            disk.discard(directory(SCRATCH));
+            disk.discard(directory(OLD_SCRATCH));
             disk.discard(directory(OLD_DIRECTORY));
         }
         if (!sweptFor.equals(Optional.of(kept))) {

@@ -9,10 +9,12 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.delta.WriteEncoder;
+import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
@@ -107,7 +109,7 @@ final class StreamWriter {
     /** Keeps the deltas up to date from now on. False if they are further behind than the stream may wait for. */
     synchronized boolean attach(DeltaStore derived) {
         for (int step = 0; step < STEPS_TO_ATTACH; step++) {
-            derived.catchUp(Long.MAX_VALUE, dataset.get());
+            derived.catchUp(dataset.get());
             if (derived.isCloseBehind()) {
                 deltas.add(derived);
                 return true;
@@ -130,6 +132,12 @@ final class StreamWriter {
     synchronized RowCursor snapshot(Layers version) {
         show();
         return new RowCursor(version, DatasetCodec.of(dataset.get()));
+    }
+
+    /** The same for a checkpoint of that version. */
+    synchronized CheckpointRows checkpoint(Layers version, long pushId, long cut, Sizes sizes) {
+        show();
+        return new CheckpointRows(version, dataset.get(), pushId, cut, sizes);
     }
 
     synchronized void trim(long mark) {

@@ -54,7 +54,7 @@ class BacklogTest {
         addOneByOne(1000);
         DeltaStore deltas = leader.open(NOTHING);
         while (!deltas.isCloseBehind()) {
-            deltas.catchUp(Long.MAX_VALUE, DATASET);
+            deltas.catchUp(DATASET);
         }
         assertThat(deltas.store().state().position()).isEqualTo(1000);
     }
@@ -62,7 +62,7 @@ class BacklogTest {
     @Test
     void theStreamWaitsOnlyForAFewStepsOfANewVersionsFold() {
         DeltaStore deltas = leader.open(NOTHING);
-        deltas.catchUp(Long.MAX_VALUE, DATASET);
+        deltas.catchUp(DATASET);
         addOneByOne(1000);
         assertThat(leader.writer.attach(deltas)).isFalse();
         assertThat(deltas.store().state().position()).isLessThan(100);

@@ -136,7 +136,7 @@ final class BareReplica implements AutoCloseable {
     Beneath checkpoint(Layers source, long cut) {
         long mark = 0x1234_5678_9abc_def0L + bases.size();
         List<byte[][]> stored = new ArrayList<>();
-        try (CheckpointRows rows = new CheckpointRows(source, dataset, mark, cut, dir.resolve("scratch"), sizes)) {
+        try (CheckpointRows rows = writer.checkpoint(source, mark, cut, sizes)) {
             while (rows.step((key, value) -> stored.add(new byte[][] {key, value}))) {
                 // Each step is bounded.
             }

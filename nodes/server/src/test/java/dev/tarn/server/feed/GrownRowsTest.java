@@ -80,8 +80,7 @@ class GrownRowsTest {
         setAllFieldsOf(2);
         IntSummaryStatistics sizes = new IntSummaryStatistics();
 
-        try (CheckpointRows rows =
-                new CheckpointRows(deltas.layers(), dataset, 7, 2, dir.resolve("scratch"), Sizes.DEFAULT)) {
+        try (CheckpointRows rows = writer.checkpoint(deltas.layers(), 7, 2, Sizes.DEFAULT)) {
             while (rows.step((_, value) -> sizes.accept(value.length))) {}
         }
 

@@ -231,10 +231,10 @@ class StreamModelTest {
             return;
         }
         int cut = someCut((int) replica.stream.state().position());
+        long minPosition = replica.stream.state().position() + 1;
         long mark = random.nextLong();
         List<byte[][]> stored = new ArrayList<>();
-        try (CheckpointRows rows =
-                new CheckpointRows(replica.layers(source), dataset, mark, cut, dir.resolve("scratch"), SIZES)) {
+        try (CheckpointRows rows = replica.writer.checkpoint(replica.layers(source), mark, cut, SIZES)) {
             while (rows.step((key, value) -> stored.add(new byte[][] {key, value}))) {
                 if (random.nextInt(4) == 0) {
                     goOn(replica);
@@ -246,7 +246,7 @@ class StreamModelTest {
             activate(
                     source.push(),
                     new Beneath(old.base(), new Checkpoint(base(stored), mark), cut, old.eventsFromMs()),
-                    replica.stream.state().position());
+                    minPosition);
         }
     }
 

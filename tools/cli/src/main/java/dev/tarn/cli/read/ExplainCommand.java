@@ -56,8 +56,7 @@ public final class ExplainCommand extends Subcommand {
         lines.add(pushed(found.get("push")));
         JsonNode checkpoint = found.path("checkpoint");
         if (checkpoint.path("has_writes").asBoolean()) {
-            lines.add("Its writes until " + checkpoint.get("as_of").asText()
-                    + " are summed up in a checkpoint, and aren't listed.");
+            lines.add("Its earlier writes are summed up in a checkpoint, and aren't listed.");
         }
         String counts = found.get("counts")
                 .propertyStream()

@@ -61,6 +61,7 @@ final class KeyHistory {
 
     private final Rules rules;
     private final int listed;
+    private final long summedBelow;
     private final Deque<Entry> last = new ArrayDeque<>();
     private final Map<Effect, Long> counts = new EnumMap<>(Effect.class);
     /** When each came last, oldest first. */
@@ -80,6 +81,7 @@ final class KeyHistory {
         this.rules = rules;
         this.listed = listed;
         Delta earlier = origin.getCheckpointed();
+        summedBelow = earlier.getOffset();
         hidesPush = earlier.getHidesBase();
         if (earlier.hasExpiresAtMs()) {
             expiresMs = earlier.getExpiresAtMs();
@@ -116,11 +118,11 @@ final class KeyHistory {
         }
     }
 
-    /** Writes from before the cut only tell repeats. */
+    /** Writes from before the cut, and those that a checkpoint has, only tell repeats. */
     void add(StreamRecord write, long offset, long savedMs) {
         boolean admitted = AppendWindows.admit(write, savedMs);
         boolean repeat = admitted && isRepeat(write.getId(), savedMs);
-        if (offset < rules.cut) {
+        if (offset < Math.max(rules.cut, summedBelow)) {
             return;
         }
         Effect effect = !admitted ? Effect.FENCED : repeat ? Effect.REPEAT : judge(write);
