@@ -78,9 +78,12 @@ final class EncodedWrites {
         return hasIds;
     }
 
-    /** Whether a server of the first format would skip any. */
-    boolean needsUpgrade() {
-        return writes.stream().anyMatch(write -> write.record().getFormat() > 1);
+    /** The control format before which some server might skip one. */
+    int format() {
+        return writes.stream()
+                .mapToInt(write -> write.record().getFormat())
+                .max()
+                .orElse(1);
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */

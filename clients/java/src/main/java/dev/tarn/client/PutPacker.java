@@ -3,7 +3,6 @@ package dev.tarn.client;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.batch.PackedValues;
-import dev.tarn.records.StreamRecords;
 import java.util.Optional;
 
 /**
@@ -29,7 +28,7 @@ final class PutPacker {
         Optional<byte[]> packed = PackedValues.tryPack(record.getPut().toByteArray());
         note(packed.isPresent());
         return packed.map(bytes -> record.toBuilder()
-                        .setFormat(StreamRecords.FORMAT)
+                        .setFormat(Math.max(2, record.getFormat()))
                         .setPut(UnsafeByteOperations.unsafeWrap(bytes))
                         .setPacked(true)
                         .build())

@@ -58,6 +58,11 @@ public final class Write {
         return new Write(key, StreamRecord.newBuilder().setSet(fields));
     }
 
+    /** The same, but it changes nothing unless the key has a row where the log puts it, be that an unfinished one. */
+    public static Write setIfPresent(byte[] key, FieldUpdates fields) {
+        return new Write(key, StreamRecord.newBuilder().setSet(fields).setIfPresent(true));
+    }
+
     /** Adds {@link UpdateCodec#amounts} to some fields. */
     public static Write add(byte[] key, FieldUpdates amounts) {
         return new Write(key, StreamRecord.newBuilder().setAdd(amounts));

@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
+import dev.tarn.records.StreamRecords;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,9 +171,10 @@ final class Writer {
         if (isOpenFor(writes, writes.dataset) || writes.records.length == 0) {
             return completedFuture(writes);
         }
-        if (writes.needsUpgrade()) {
-            States.requireUpgraded(control.state(), "An add, an append or a write with an id");
-        }
+        States.requireFormat(
+                control.state(),
+                writes.format(),
+                writes.format() == 2 ? "An add, an append or a write with an id" : "This kind of write");
         Command.Builder open = writes.hasIds()
                 ? Command.newBuilder().setTakeIds(Nothing.getDefaultInstance())
                 : Command.newBuilder().setOpenStream(Nothing.getDefaultInstance());
@@ -182,7 +184,8 @@ final class Writer {
     private boolean isOpenFor(EncodedWrites writes, Dataset dataset) {
         return dataset.getStreamed()
                 && (dataset.getTakesIds() || !writes.hasIds())
-                && (States.upgraded(control.state()) || !writes.needsUpgrade());
+                && (States.inFormat(control.state(), StreamRecords.FORMAT)
+                        || States.inFormat(control.state(), writes.format()));
     }
 
     private static CompletableFuture<Long> append(Way way, Topic topic, EncodedWrites writes, int index) {

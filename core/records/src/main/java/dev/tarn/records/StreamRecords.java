@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 /** What makes a record of the stream log sound. A writer refuses all that a replica would skip. */
 public final class StreamRecords {
     /** The newest. */
-    public static final int FORMAT = 2;
+    public static final int FORMAT = 3;
 
     /** Changes no key. */
     public static final StreamRecord HEARTBEAT =
@@ -22,8 +22,11 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
+        if (record.getIfPresent()) {
+            return 3;
+        }
         boolean merges = record.hasAdd() || record.hasAppend() || record.hasEventMs() || record.hasOrder();
-        return merges || record.getPacked() || !record.getIdBytes().isEmpty() ? FORMAT : 1;
+        return merges || record.getPacked() || !record.getIdBytes().isEmpty() ? 2 : 1;
     }
 
     /** The schema that a write names, if any. */
@@ -67,6 +70,9 @@ public final class StreamRecords {
         }
         if (record.hasOrder() && !record.hasDelete()) {
             throw new Misfit("Only a delete has its order apart from its fields");
+        }
+        if (record.getIfPresent() && !record.hasSet()) {
+            throw new Misfit("Only a set can depend on its key's presence");
         }
         ByteBuffer row = row(record);
         switch (record.getChangeCase()) {

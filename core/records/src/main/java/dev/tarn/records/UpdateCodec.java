@@ -120,6 +120,19 @@ public final class UpdateCodec {
                 .toList();
     }
 
+    /** Whether a set gives each of its fields what a record that it started would have there anyway. */
+    public boolean setsDefaults(FieldUpdates set) {
+        return set.getFieldsMap().entrySet().stream().allMatch(update -> {
+            Schema.Field field = schemas.field(set.getSchemaId(), update.getKey());
+            if (!Types.isOptional(field)) {
+                return false;
+            }
+            Sink fallback = new Sink();
+            Defaults.write(field, fallback);
+            return fallback.toBuffer().equals(update.getValue().asReadOnlyByteBuffer());
+        });
+    }
+
     /** The number of items in an append. */
     public int count(FieldPart items) {
         return Items.read(field(items).schema(), new Cursor(items.bytes())).count();

@@ -74,18 +74,23 @@ public final class StoredWrites {
         if (ordered || write.getMerges() || delta.hasExpiresAtMs()) {
             chunk.add(key, delta.getOffset(), Kind.UPDATE, write.toByteString());
         } else {
-            chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(delta, run), write.toByteString()));
+            chunk.add(key, delta.getOffset(), Kind.SET, numbered(shape(write, run), write.toByteString()));
         }
     }
 
-    private static long shape(Delta set, long run) {
-        StringBuilder shape = new StringBuilder().append(run).append(':');
-        for (FieldChange change : set.getChangesList()) {
+    private static long shape(StoredWrite set, long run) {
+        StringBuilder shape = new StringBuilder().append(run).append(set.getIfPresent() ? '?' : ':');
+        for (FieldChange change : set.getDelta().getChangesList()) {
             FieldValue field = change.getSet();
             shape.append(field.getSchemaId()).append(' ').append(field.getName().length());
             shape.append(' ').append(field.getName());
         }
         return KeyHash.of(shape.toString().getBytes(UTF_8));
+    }
+
+    /** Whether a chunk has a write from a stream record of format 3, which release 0.2.0 would take for a plain one. */
+    public static boolean hasFormat3(FeedChunk chunk) {
+        return chunk.entries(FOLDED).stream().map(StoredWrites::write).anyMatch(StoredWrite::getIfPresent);
     }
 
     /** Of an entry of a {@link #FOLDED} kind. */

@@ -12,6 +12,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.verify.history.Answer;
 import dev.tarn.verify.history.Change;
 import dev.tarn.verify.history.Keys;
@@ -103,7 +104,7 @@ final class Rows {
                 .concat(value.substring(1));
         return List.of(
                 new byte[] {-1, -1, -1},
-                sound.toBuilder().setFormat(3).build().toByteArray(),
+                sound.toBuilder().setFormat(StreamRecords.FORMAT + 1).build().toByteArray(),
                 sound.toBuilder().setSchemaFingerprint(1).build().toByteArray(),
                 sound.toBuilder()
                         .setPut(value.substring(0, value.size() - 1))

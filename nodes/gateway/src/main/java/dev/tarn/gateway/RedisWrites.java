@@ -7,18 +7,20 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.Write;
 import dev.tarn.gateway.RedisRead.Found;
-import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
+import dev.tarn.records.Names;
 import dev.tarn.records.Untyped;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
 record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop) {
@@ -78,8 +80,8 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
     }
 
     /**
-     * Setting a field of an absent key would make a record, so the key is read first. It counts as absent only once the
-     * read can't lack a write that was saved before the command came.
+     * The log's order decides whether there is a row to change. The read is only for the reply's count, and believes
+     * "absent" once it can't lack a write that was saved before the command came.
      */
     private CompletableFuture<Object> clearFields(RedisCommand command) {
         RedisKey key = RedisKey.parse(command.bytes(0));
@@ -94,27 +96,31 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
 
     private CompletableFuture<Object> clearFields(
             RedisCommand command, RedisKey key, List<String> names, Found found, long ageMs) {
-        if (found.value() != null) {
-            List<String> known = found.spell(names).stream()
-                    .filter(name -> found.reader().schema().getField(name) != null)
-                    .distinct()
-                    .toList();
-            long present =
-                    known.stream().filter(RedisRead.fields(found)::containsKey).count();
-            return known.isEmpty()
-                    ? completedFuture(0)
-                    : set(key, Maps.toMap(known, name -> NullNode.getInstance()), present);
+        boolean absent = found.value() == null;
+        if (absent && found.result().lagMs() > ageMs && ageMs <= MOST_RECHECK_MS) {
+            Executor later = CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
+            return completedFuture(command).thenComposeAsync(this::clearFields, later);
         }
-        if (found.result().lagMs() <= ageMs) {
+        if (absent && (found.isBytes() || found.result().dataset().getSchemasCount() == 0)) {
             return completedFuture(0);
         }
-        if (ageMs > MOST_RECHECK_MS) {
-            throw new TarnException(
-                    ErrorCode.UNAVAILABLE,
-                    "Nothing was written: the replicas lag too much to tell whether the key exists");
-        }
-        Executor later = CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
-        return completedFuture(command).thenComposeAsync(this::clearFields, later);
+        List<String> known = names.stream()
+                .map(name -> Names.find(found.reader().schema(), name))
+                .filter(Objects::nonNull)
+                .map(Schema.Field::name)
+                .distinct()
+                .toList();
+        long present = absent
+                ? 0
+                : known.stream().filter(RedisRead.fields(found)::containsKey).count();
+        Map<String, ?> nulls = Maps.toMap(known, name -> NullNode.getInstance());
+        return known.isEmpty()
+                ? completedFuture(0)
+                : save(
+                        key.dataset(),
+                        present,
+                        codec -> List.of(Write.setIfPresent(
+                                key.encode(codec.keys()), codec.updates().fromJava(nulls))));
     }
 
     private CompletableFuture<Object> set(RedisKey key, Map<String, ?> fields, Object reply) {

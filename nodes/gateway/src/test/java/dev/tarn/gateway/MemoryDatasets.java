@@ -105,7 +105,10 @@ final class MemoryDatasets implements Datasets, Catalog {
             StreamRecord record = WriteRecords.of(write);
             values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
                 case PUT -> PackedValues.unpack(record.getPut().toByteArray());
-                case SET -> codec.updates().merge(before, List.of(record.getSet()));
+                case SET ->
+                    before == null && record.getIfPresent()
+                            ? null
+                            : codec.updates().merge(before, List.of(record.getSet()));
                 default -> null;
             });
         }

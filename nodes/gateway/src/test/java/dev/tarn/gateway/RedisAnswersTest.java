@@ -2,7 +2,6 @@ package dev.tarn.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,7 +17,6 @@ class RedisAnswersTest {
     private final TestGateway gateway = new TestGateway();
 
     @Test
-    @KnownBug(value = "W5", failsWith = "the deleted key")
     void clearingAFieldLeavesADeletedKeyDeleted() throws IOException {
         gateway.datasets.putDataset("d", "{'name':'name','type':['null','string'],'default':null}");
         assertThat(gateway.redis("HSET d:1 name ann\n")).isEqualTo(":1");

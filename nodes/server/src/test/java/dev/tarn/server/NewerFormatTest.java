@@ -14,6 +14,7 @@ import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.LittleEndian;
 import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.feed.ServerDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +86,8 @@ class NewerFormatTest {
         // This is all that a server sees of a newer control record: its state stops being current.
         rig.controllerUp = false;
         rig.loop.runFor(1_000);
-        long offset = rig.append(Rig.record(KEY).setFormat(3).setPut(ByteString.EMPTY));
+        long offset =
+                rig.append(Rig.record(KEY).setFormat(StreamRecords.FORMAT + 1).setPut(ByteString.EMPTY));
         rig.loop.runFor(10_000);
         assertThat(rig.replicas()).allSatisfy(server -> {
             assertThat(server.replica().getPosition()).isLessThanOrEqualTo(offset);

@@ -9,6 +9,7 @@ import dev.tarn.store.StoredWrites;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Applies one key's writes to its delta, in the log's order. This is what a write means; it needs no schema. */
@@ -20,9 +21,14 @@ final class DeltaBuilder {
 
     private final Delta start;
     private final Supplier<OptionalLong> pushedOrder;
+    private final BooleanSupplier pushed;
 
-    /** @param pushedOrder of the key's pushed row, if the dataset has an order column */
-    DeltaBuilder(Delta start, Supplier<OptionalLong> pushedOrder) {
+    /**
+     * @param pushed whether the key has a pushed row
+     * @param pushedOrder of that row, if the dataset has an order column
+     */
+    DeltaBuilder(Delta start, BooleanSupplier pushed, Supplier<OptionalLong> pushedOrder) {
+        this.pushed = pushed;
         this.pushedOrder = pushedOrder;
         this.start = start;
         head = start.toBuilder().clearChanges().build();
@@ -43,7 +49,7 @@ final class DeltaBuilder {
         return head.getOffset();
     }
 
-    /** False, with nothing changed, if the write is older than the row. */
+    /** False, with nothing changed, if the write is older than the row, or needs one and finds none. */
     boolean apply(StoredWrite stored) {
         Delta write = stored.getDelta();
         boolean expired = head.hasExpiresAtMs() && Deltas.hasExpired(head, StoredWrites.clock(stored));
@@ -52,6 +58,10 @@ final class DeltaBuilder {
                 ? OptionalLong.of(row.getOrder())
                 : row.getHidesBase() ? OptionalLong.empty() : pushedOrder.get();
         if (write.hasOrder() && write.getOrder() < order.orElse(Long.MIN_VALUE)) {
+            return false;
+        }
+        boolean streamed = row.hasRow() || (!expired && !changes.isEmpty());
+        if (stored.getIfPresent() && !streamed && (row.getHidesBase() || !pushed.getAsBoolean())) {
             return false;
         }
         if (expired || write.getHidesBase()) {

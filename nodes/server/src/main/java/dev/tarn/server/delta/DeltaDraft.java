@@ -81,7 +81,10 @@ final class DeltaDraft {
         long lastPut = layers.stream().offsetOf(entry.key());
         DeltaBuilder delta = changed.get(key);
         if (lastPut < entry.offset() && (delta == null || delta.offset() < lastPut)) {
-            delta = new DeltaBuilder(before(entry.key()), Suppliers.memoize(() -> pushedOrder(key.toByteArray())));
+            delta = new DeltaBuilder(
+                    before(entry.key()),
+                    () -> reader.isPushed(key.toByteArray()),
+                    Suppliers.memoize(() -> pushedOrder(key.toByteArray())));
         }
         // The stream store may be ahead of this write.
         long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());

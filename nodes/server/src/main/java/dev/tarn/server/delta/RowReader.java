@@ -188,6 +188,12 @@ public final class RowReader {
         return FieldChanges.apply(inBase(key), Delta.getDefaultInstance(), Part::getInline, codec);
     }
 
+    /** An unfinished row counts. */
+    boolean isPushed(byte[] key) {
+        Base base = layers.beneath().base();
+        return base != null && lookup.inBase(layers.stream(), base, key) != null;
+    }
+
     boolean seemsPushed(byte[] key) {
         Base base = layers.beneath().base();
         return base != null && lookup.seemsInBase(layers.stream(), base, key);

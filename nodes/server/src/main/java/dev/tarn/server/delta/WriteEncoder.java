@@ -44,7 +44,9 @@ public final class WriteEncoder {
         ByteString key = record.getKey();
         boolean ordered = !orderBy.isEmpty();
         if (ordered || !(record.hasPut() || record.hasDelete())) {
-            StoredWrite.Builder write = StoredWrite.newBuilder().setMerges(record.hasAdd() || record.hasAppend());
+            StoredWrite.Builder write = StoredWrite.newBuilder()
+                    .setMerges(record.hasAdd() || record.hasAppend())
+                    .setIfPresent(record.getIfPresent());
             Delta.Builder delta = delta(record).setOffset(offset);
             if (ordered) {
                 // A write without one is applied, and leaves the row's as it is.
@@ -65,6 +67,11 @@ public final class WriteEncoder {
         } else {
             chunk.add(key, offset, Kind.PUT, row(record));
         }
+    }
+
+    /** Whether it would leave another row if compaction dropped the set that started the record before it. */
+    public boolean needsEarlierSets(StreamRecord record) {
+        return record.getIfPresent() && !codec.updates().setsDefaults(record.getSet());
     }
 
     /** In its stream form. */

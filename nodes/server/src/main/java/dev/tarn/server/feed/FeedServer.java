@@ -20,6 +20,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.Base;
 import dev.tarn.store.FeedChunk;
+import dev.tarn.store.StoredWrites;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -78,7 +79,7 @@ public final class FeedServer {
                     fetch.getEmbedded(),
                     () -> read(
                             replica,
-                            from,
+                            fetch,
                             arrivedMs,
                             resources.bulk().work(),
                             resources.sizes().bulkChunk()));
@@ -92,7 +93,7 @@ public final class FeedServer {
                         () -> replica.position() > from || view.freshAsOfMs() > freshAsOfMs,
                         Math.min(fetch.getWaitMs(), Timing.POLL_WAIT_MS));
         Executor work = (fetch.getEmbedded() ? resources.bulk() : resources.live()).work();
-        Supplier<CompletableFuture<Reply>> step = () -> read(replica, from, arrivedMs, work, maxBytes);
+        Supplier<CompletableFuture<Reply>> step = () -> read(replica, fetch, arrivedMs, work, maxBytes);
         return fetch.getEmbedded()
                 ? embedded.feed(fetch.getDatasetId(), news, step)
                 : news.thenCompose(_ -> step.get());
@@ -106,13 +107,23 @@ public final class FeedServer {
     }
 
     private static CompletableFuture<Reply> read(
-            HostedReplica replica, long from, long arrivedMs, Executor executor, int maxBytes) {
-        if (from >= replica.position()) {
+            HostedReplica replica, FetchStream fetch, long arrivedMs, Executor executor, int maxBytes) {
+        if (fetch.getFrom() >= replica.position()) {
             return CompletableFuture.completedFuture(reply(standing(replica, arrivedMs)));
         }
         return replica.jobs()
-                .use(replica.activity(), executor, () -> replica.stream().readFeed(from, maxBytes))
+                .use(replica.activity(), executor, () -> replica.stream().readFeed(fetch.getFrom(), maxBytes))
+                .thenApply(chunk -> understood(fetch, chunk))
                 .thenApply(chunk -> withChunk(standing(replica, arrivedMs), chunk));
+    }
+
+    private static FeedChunk understood(FetchStream fetch, FeedChunk chunk) {
+        if (fetch.getRecordFormat() < 3 && StoredWrites.hasFormat3(chunk)) {
+            throw new TarnException(
+                    ErrorCode.NEWER_FORMAT,
+                    "The stream has writes that the caller's release would misread. Upgrade it");
+        }
+        return chunk;
     }
 
     private static Reply withChunk(StreamFeed.Builder feed, FeedChunk chunk) {

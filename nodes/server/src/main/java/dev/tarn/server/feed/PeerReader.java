@@ -4,6 +4,7 @@ import dev.tarn.proto.Call;
 import dev.tarn.proto.FetchStream;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.server.feed.Survey.Answer;
 import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.Budget;
@@ -85,6 +86,7 @@ final class PeerReader {
                         .setDatasetId(replica.id().datasetId())
                         .setPartition(replica.id().partition())
                         .setFormat(FeedChunk.FORMAT)
+                        .setRecordFormat(StreamRecords.FORMAT)
                         .setFrom(replica.position())
                         .setLossesAccepted(replica.lossesAccepted())
                         .setWaitMs(bulk ? 0 : Timing.POLL_WAIT_MS)

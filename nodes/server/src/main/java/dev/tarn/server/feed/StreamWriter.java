@@ -60,7 +60,7 @@ final class StreamWriter {
     /** The position up to which this writer has seen that run go on. */
     private long runEnd = -1;
 
-    /** Updates that all name one schema, from an offset on. */
+    /** Updates that all name one schema, from an offset on. A set takes the place only of one in the same run. */
     private record Run(int schemaId, long start) {
         static final Run NONE = new Run(0, 0);
     }
@@ -248,7 +248,7 @@ final class StreamWriter {
             clock = clock.then(logged.offset(), logged.appendTimeMs(), record, logged.epoch());
             chunk.addFingerprint(logged.offset(), fingerprint(logged));
             int schemaId = StreamRecords.fields(record).getSchemaId();
-            if (schemaId != 0 && schemaId != run.schemaId()) {
+            if (schemaId != 0 && (schemaId != run.schemaId() || encoder.needsEarlierSets(record))) {
                 run = new Run(schemaId, logged.offset());
             }
             if (!record.hasHeartbeat()

@@ -25,6 +25,7 @@ import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.generic.GenericRecord;
@@ -72,6 +73,10 @@ final class BareReplica implements AutoCloseable {
 
         StreamRecord.Builder set(String key, Map<String, ?> fields) {
             return record(key).setSet(codec().updates().fromJava(fields));
+        }
+
+        StreamRecord.Builder clear(String key, String field) {
+            return set(key, Collections.singletonMap(field, null)).setIfPresent(true);
         }
 
         StreamRecord.Builder add(String key, Map<String, ?> amounts) {

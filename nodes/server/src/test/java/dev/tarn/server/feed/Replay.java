@@ -16,6 +16,7 @@ record Replay(List<Write> log, boolean ordered, long ttlMs) {
         PUT,
         DELETE,
         SET,
+        SET_IF_PRESENT,
         ADD,
         APPEND
     }
@@ -57,6 +58,9 @@ record Replay(List<Write> log, boolean ordered, long ttlMs) {
                 expiresAtMs = Long.MAX_VALUE;
             }
             if (!write.key().equals(key) || isRepeat(offset)) {
+                continue;
+            }
+            if (write.change() == Change.SET_IF_PRESENT && row == null) {
                 continue;
             }
             if (write.merges()) {

@@ -156,7 +156,7 @@ class StreamModelTest {
         List<String> names = switch (change) {
             case HEARTBEAT, DELETE -> List.of("t");
             case PUT -> List.copyOf(DEFAULTS.keySet());
-            case SET -> List.of("t", pick(List.of("n", "text", "text", "recent")));
+            case SET, SET_IF_PRESENT -> List.of("t", pick(List.of("n", "text", "text", "recent")));
             case ADD -> List.of("n");
             case APPEND -> List.of("recent");
         };
@@ -198,6 +198,8 @@ class StreamModelTest {
             }
             case DELETE -> record.setDelete(true).setOrder((long) write.fields().get("t"));
             case SET -> record.setSet(codec.updates().fromJava(write.fields()));
+            case SET_IF_PRESENT ->
+                record.setSet(codec.updates().fromJava(write.fields())).setIfPresent(true);
             case ADD -> record.setAdd(codec.updates().amounts(write.fields()));
             case APPEND ->
                 record.setAppend(codec.updates().items(write.fields())).setKeepLast(write.keepLast());
