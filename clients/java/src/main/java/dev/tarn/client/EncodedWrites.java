@@ -17,6 +17,7 @@ import dev.tarn.records.StreamRecords;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -84,6 +85,14 @@ final class EncodedWrites {
                 .mapToInt(write -> write.record().getFormat())
                 .max()
                 .orElse(1);
+    }
+
+    Optional<Long> earliestEventMs() {
+        return writes.stream()
+                .map(Write::record)
+                .filter(StreamRecord::hasEventMs)
+                .map(StreamRecord::getEventMs)
+                .min(Long::compare);
     }
 
     /** Bytes that would be corrupt in a store are merely invalid as input. */

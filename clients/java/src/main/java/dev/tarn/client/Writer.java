@@ -219,6 +219,8 @@ final class Writer {
         Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = WriteRefusals.of(
                         control.state(), writes.dataset.getSpec().getName())
+                .or(() -> writes.earliestEventMs()
+                        .flatMap(ms -> WriteRefusals.ofEvent(control.state(), request.name(), ms)))
                 .or(control::logLost)
                 .or(() -> request.inTurn().getAsBoolean() ? Optional.empty() : Optional.of(WriteSequence.halted()))
                 .orElse(null);

@@ -30,7 +30,7 @@ public final class DatasetCodec {
     private DatasetCodec(Definition definition) {
         this.definition = definition;
         schemas = new Schemas(definition.spec, definition.schemas, definition.unshown, definition.newestOnly);
-        keys = new KeyCodec(schemas);
+        keys = new KeyCodec(schemas, definition.spec.getCountsDurations());
         values = new ValueCodec(schemas);
         updates = new UpdateCodec(schemas);
     }

@@ -36,13 +36,15 @@ public final class KeyCodec {
     private static final Schema LONG = Schema.create(Schema.Type.LONG);
 
     private final List<String> columns;
+    private final boolean countsDurations;
     /** Found late, so that making a codec parses nothing. */
     private final Supplier<List<Schema.Field>> fields;
 
     /** A column's value, and its type at its source if it has one. */
     private record Given(@Nullable Object value, @Nullable Schema source) {}
 
-    KeyCodec(Schemas schemas) {
+    KeyCodec(Schemas schemas, boolean countsDurations) {
+        this.countsDurations = countsDurations;
         columns = schemas.keyColumns();
         fields = Suppliers.memoize(() -> {
             // A dataset without a schema has no rows, so any text will do.
@@ -208,7 +210,7 @@ public final class KeyCodec {
         return checked(Scalars.utf8(join(parts)));
     }
 
-    private static String canonical(Schema type, Given given) {
+    private String canonical(Schema type, Given given) {
         Object typed = given.value instanceof Untyped text ? text.asKey(type) : given.value;
         Object part = Scalars.unwrap(typed);
         if (part == null) {
@@ -233,7 +235,12 @@ public final class KeyCodec {
         } else {
             Scalars.write(target, source, typed, encoded);
         }
-        return Scalars.readText(target, new Cursor(encoded.toBytes()));
+        return Scalars.readText(isCount(kind) ? LONG : target, new Cursor(encoded.toBytes()));
+    }
+
+    /** Whether a column of this kind is spelled as a plain integer. */
+    private boolean isCount(Kind kind) {
+        return kind.isInteger() || (kind == Kind.DURATION && countsDurations);
     }
 
     private static String integer(Object part) {
@@ -250,15 +257,17 @@ public final class KeyCodec {
         if (kind == Kind.BOOLEAN && ("true".contentEquals(part) || "false".contentEquals(part))) {
             return Boolean.valueOf(part.toString());
         }
-        Long units = kind == Kind.TIMESTAMP || kind == Kind.LOCAL_TIMESTAMP ? Longs.tryParse(part.toString()) : null;
+        Long units = kind == Kind.TIMESTAMP || kind == Kind.LOCAL_TIMESTAMP || kind == Kind.DURATION
+                ? Longs.tryParse(part.toString())
+                : null;
         return units == null ? part : units;
     }
 
-    private static JsonNode partToJson(Schema type, String part) {
+    private JsonNode partToJson(Schema type, String part) {
         if (Kind.of(type) == Kind.BOOLEAN) {
             return JsonNodeFactory.instance.booleanNode(Boolean.parseBoolean(part));
         }
-        Long number = Kind.of(type).isInteger() ? Longs.tryParse(part) : null;
+        Long number = isCount(Kind.of(type)) ? Longs.tryParse(part) : null;
         return number == null ? TextNode.valueOf(part) : LongNode.valueOf(number);
     }
 

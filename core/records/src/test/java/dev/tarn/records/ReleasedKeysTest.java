@@ -1,22 +1,78 @@
 package dev.tarn.records;
 
-import static dev.tarn.records.Fixtures.codec;
 import static dev.tarn.records.Fixtures.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Command;
+import dev.tarn.proto.ControlRecord;
+import dev.tarn.proto.Found;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFeed;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
+/** A duration in a key is spelled as by the release that stored it. */
 class ReleasedKeysTest {
-    /** The dataset has no topic id, as one of release 0.1.0. */
+    private static final Found FOUND = Found.newBuilder().setLogId(1).build();
+
+    private ClusterState state = ControlFold.EMPTY;
+
     @Test
-    @KnownBug(value = "W40", failsWith = "the key's bytes")
-    void aDurationIsSpelledAsTheReleaseThatStoredItDid() {
-        KeyCodec keys = codec(record("Row", "id {'type':'long','logicalType':'duration-millis'}"))
-                .keys();
-        assertThat(new String(keys.fromJava(60_000L), UTF_8))
-                .as("the key's bytes")
-                .isEqualTo("60000");
+    void aDatasetOfTheFirstReleaseKeepsItsCounts() {
+        create("old", 1);
+        assertThat(key("old", 60_000L)).as("during the upgrade").isEqualTo("60000");
+
+        fold(ControlFold.record(FOUND));
+        create("new", 2);
+
+        assertThat(key("old", 60_000L)).isEqualTo("60000");
+        assertThat(key("old", "60000")).isEqualTo("60000");
+        assertThat(key("old", "PT1M")).isEqualTo("60000");
+        assertThat(key("old", Duration.ofMinutes(1))).isEqualTo("60000");
+        assertThat(keys("old").toJson("60000".getBytes(UTF_8)).longValue()).isEqualTo(60_000);
+        assertThat(key("new", 60_000L)).isEqualTo("PT1M");
+    }
+
+    @Test
+    void soDoesOneInAStateThatThatReleaseSent() {
+        create("old", 1);
+        ClusterState.Builder sent = state.toBuilder();
+        sent.putDatasetsBuilderIfAbsent("old").getSpecBuilder().clearCountsDurations();
+        state = new StateFeed(null, sent.build()).state();
+
+        assertThat(key("old", 60_000L)).isEqualTo("60000");
+    }
+
+    @Test
+    void oneThatTheSecondReleaseHasTakenOverKeepsItsText() {
+        create("old", 1);
+        fold(ControlFold.record(FOUND, 2));
+        fold(ControlFold.RAISE_FORMAT);
+
+        assertThat(key("old", 60_000L)).isEqualTo("PT1M");
+    }
+
+    private void create(String name, long id) {
+        Command.Builder create = Command.newBuilder().setDataset(name).setDatasetId(id);
+        create.getCreateDatasetBuilder()
+                .setSchema(record("Row", "id {'type':'long','logicalType':'duration-millis'}"))
+                .getSpecBuilder()
+                .addKeyColumns("id")
+                .setPartitions(1);
+        fold(ControlFold.record(create.build()));
+    }
+
+    private void fold(ControlRecord record) {
+        state = ControlFold.apply(state, state.getNextOffset(), record).state();
+    }
+
+    private KeyCodec keys(String dataset) {
+        return DatasetCodec.of(state.getDatasetsOrThrow(dataset)).keys();
+    }
+
+    private String key(String dataset, Object duration) {
+        return new String(keys(dataset).fromJava(duration), UTF_8);
     }
 }

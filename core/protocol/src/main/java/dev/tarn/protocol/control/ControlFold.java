@@ -65,6 +65,7 @@ public final class ControlFold {
                     if (!States.upgraded(state)) {
                         MemberRules.found(next, offset, record.getFound());
                         raise(next, record.getFormat());
+                        DurationKeys.settle(next);
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());
@@ -75,7 +76,7 @@ public final class ControlFold {
             // Even a fault in a rule is the same on every node, and must not stop all that comes after the record.
             return new Outcome(past(state, offset, record).build(), TarnException.from(rejection), record.hasCommand());
         }
-        ClusterState after = next.build();
+        ClusterState after = record.hasCommand() ? DurationKeys.marked(next.build()) : next.build();
         return new Outcome(after, null, notable(state, after, record));
     }
 

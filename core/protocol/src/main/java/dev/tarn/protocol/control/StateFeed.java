@@ -94,7 +94,7 @@ public final class StateFeed {
         ControlFold.checkFormat(initial.getFormat());
         this.loop = loop;
         this.fold = fold;
-        this.state = initial.getPartial() ? ControlFold.EMPTY : initial;
+        this.state = initial.getPartial() ? ControlFold.EMPTY : DurationKeys.marked(initial);
         this.tailStart = state.getNextOffset();
         this.notableOffset = state.getNextOffset();
         this.awaitedOffset = state.getNextOffset();
@@ -196,7 +196,7 @@ public final class StateFeed {
     public void reset(ClusterState snapshot) {
         ControlFold.checkFormat(snapshot.getFormat());
         if (snapshot.getNextOffset() > state.getNextOffset()) {
-            state = snapshot;
+            state = DurationKeys.marked(snapshot);
             awaitedOffset = snapshot.getNextOffset();
             tail.clear();
             tailBytes = 0;

@@ -5,6 +5,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -27,6 +28,24 @@ public final class WriteRefusals {
                 refuse(ErrorCode.CONFLICT, name, dataset.getLogFault().getMessage());
             default -> byServers(state, name, dataset.getId());
         };
+    }
+
+    /**
+     * The same for an add or an append of an event at this time. Format 1 didn't record whether a push was as of a time,
+     * and so has the earlier events, or as of now. Either guess could give a wrong sum.
+     */
+    public static Optional<TarnException> ofEvent(ClusterState state, String name, long eventMs) {
+        return States.dataset(state, name)
+                .flatMap(dataset -> States.push(
+                                dataset, States.currentVersion(dataset).getPushId())
+                        .flatMap(push -> push.hasOver() ? States.push(dataset, push.getOver()) : Optional.of(push)))
+                .filter(push -> push.getTouchedOffset() < state.getFoundedOffset() && eventMs < push.getAsOfMs())
+                .map(push -> TarnException.remote(
+                        ErrorCode.CONFLICT,
+                        "Dataset " + name + " was pushed by release 0.1.0, which didn't record whether the push has the"
+                                + " events before " + Instant.ofEpochMilli(push.getAsOfMs())
+                                + ". Push it again first, or"
+                                + " leave the event time out of a write that should count"));
     }
 
     /** One region that is out of room falls behind alone. Writes stop once most would. */

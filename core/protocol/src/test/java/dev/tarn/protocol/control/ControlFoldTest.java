@@ -3,7 +3,6 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.BeginPush;
@@ -73,17 +72,19 @@ class ControlFoldTest {
     }
 
     @Test
-    @KnownBug(value = "W21", failsWith = "the time of the first event that counts")
-    void aPushOfTheFirstFormatHoldsTheEventsBeforeItsTimeAfterTheUpgrade() {
+    void eventsThatAPushOfTheFirstFormatMayHaveAreRefusedUntilTheNext() {
         run(begin(1, 100, 10));
         finish(1);
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build()));
 
-        fold(ControlFold.record(Found.newBuilder().setLogId(1).build()));
+        assertThat(WriteRefusals.ofEvent(state, "people", 99).orElseThrow()).hasMessageContaining("Push it again");
+        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
 
-        assertThat(States.inFormat(state, ControlFold.FORMAT)).isTrue();
-        assertThat(dataset().getPushes(0).getEventsFromMs())
-                .as("the time of the first event that counts")
-                .isEqualTo(100);
+        run(begin(2, 200, 20));
+        finish(2);
+        assertThat(WriteRefusals.ofEvent(state, "people", 99)).isEmpty();
     }
 
     @Test

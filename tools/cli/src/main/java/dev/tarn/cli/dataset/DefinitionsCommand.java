@@ -131,6 +131,7 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private static void requireSameSettings(DatasetSpec found, DatasetSpec saved) {
             List<String> differing = DatasetSpec.getDescriptor().getFields().stream()
+                    .filter(field -> field.getNumber() != DatasetSpec.COUNTS_DURATIONS_FIELD_NUMBER)
                     .filter(field -> !found.getField(field).equals(saved.getField(field)))
                     .map(field -> field.getName() + " is " + found.getField(field) + ", not " + saved.getField(field))
                     .toList();

@@ -1,0 +1,43 @@
+package dev.tarn.protocol.control;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.Dataset;
+
+/**
+ * Release 0.1.0 spelled a duration in a key as its count, and 0.2.0 as ISO-8601. The spelling decides a key's hash and
+ * partition, so a dataset keeps the one that it has. The state of 0.1.0 doesn't say so, and is marked wherever it turns up.
+ */
+final class DurationKeys {
+    private DurationKeys() {}
+
+    /** The state itself, unless it is in format 1 and lacks a mark. */
+    static ClusterState marked(ClusterState state) {
+        if (States.upgraded(state)
+                || state.getDatasetsMap().values().stream()
+                        .allMatch(dataset -> dataset.getSpec().getCountsDurations() || !mayHaveOne(dataset))) {
+            return state;
+        }
+        ClusterState.Builder marked = state.toBuilder();
+        mark(marked, true);
+        return marked.build();
+    }
+
+    /** For the record that ends format 1. If it starts format 2, nodes of 0.2.0 fold it too, and they mark nothing. */
+    static void settle(ClusterState.Builder state) {
+        mark(state, States.inFormat(state, 3));
+    }
+
+    private static void mark(ClusterState.Builder state, boolean counts) {
+        state.build().getDatasetsMap().forEach((name, dataset) -> {
+            Dataset.Builder changed = dataset.toBuilder();
+            changed.getSpecBuilder().setCountsDurations(counts && mayHaveOne(dataset));
+            state.putDatasets(name, changed.build());
+        });
+    }
+
+    /** By Tarn's logical types or Spark's. The mark means nothing to a dataset whose key has none. */
+    private static boolean mayHaveOne(Dataset dataset) {
+        return dataset.getSchemasList().stream()
+                .anyMatch(schema -> schema.contains("\"duration-") || schema.contains("\"interval "));
+    }
+}
