@@ -23,6 +23,23 @@ final class Defaults {
         }
     }
 
+    /** A null where the type has one, and otherwise zeros. */
+    static void writeSmallest(Schema type, Sink out) {
+        switch (type.getType()) {
+            case NULL -> {}
+            case UNION -> {
+                int branch = type.isNullable() ? type.getIndexNamed(Schema.Type.NULL.getName()) : 0;
+                out.writeLong(branch);
+                writeSmallest(type.getTypes().get(branch), out);
+            }
+            case RECORD -> Blanks.of(type).solid().forEach(field -> writeSmallest(field, out));
+            case FIXED -> out.writeRaw(new byte[type.getFixedSize()]);
+            case FLOAT -> out.writeRaw(new byte[Float.BYTES]);
+            case DOUBLE -> out.writeRaw(new byte[Double.BYTES]);
+            case BOOLEAN, INT, LONG, ENUM, STRING, BYTES, ARRAY, MAP -> out.writeLong(0);
+        }
+    }
+
     static Cursor read(Schema.Field field) {
         Sink out = new Sink();
         write(field, out);

@@ -133,6 +133,13 @@ public final class UpdateCodec {
         });
     }
 
+    /** A value of the field that takes as few bytes as its type allows, or nearly. */
+    public byte[] smallest(int schemaId, String name) {
+        Sink out = new Sink();
+        Defaults.writeSmallest(schemas.field(schemaId, name).schema(), out);
+        return out.toBytes();
+    }
+
     /** The number of items in an append. */
     public int count(FieldPart items) {
         return Items.read(field(items).schema(), new Cursor(items.bytes())).count();

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lays a delta's changes over a row. */
 final class FieldChanges {
-    /** An empty string, bytes, array or map. */
-    private static final Part EMPTY = StoredWrites.inline(ByteString.copyFrom(new byte[1]));
-
     private FieldChanges() {}
 
     /** Null for a key that is absent, as it is while it lacks a required field. */
@@ -71,7 +68,7 @@ final class FieldChanges {
         return editor.build();
     }
 
-    /** The delta with its large changes to other fields emptied, where their type has an empty value or a null. */
+    /** The delta with its large changes to other fields replaced by sets of their types' smallest values. */
     static Delta only(List<String> fields, Delta delta, DatasetCodec codec) {
         int newest = codec.schemas().newestId();
         Set<String> wanted = fields.stream().map(FieldChanges::caseless).collect(toCollection(HashSet::new));
@@ -90,20 +87,10 @@ final class FieldChanges {
                 some.addChanges(change);
                 continue;
             }
-            Schema type = codec.schemas()
-                    .value(known(last.getSchemaId(), codec))
-                    .getField(last.getName())
-                    .schema();
-            switch (type.getType()) {
-                case STRING, BYTES, ARRAY, MAP ->
-                    some.addChanges(
-                            FieldChange.newBuilder().setSet(last.toBuilder().setValue(EMPTY)));
-                default -> {
-                    if (!type.isNullable() || some.getChangesCount() == 0) {
-                        some.addChanges(change);
-                    }
-                }
-            }
+            Part smallest = StoredWrites.inline(
+                    unsafeWrap(codec.updates().smallest(known(last.getSchemaId(), codec), last.getName())));
+            some.addChanges(
+                    FieldChange.newBuilder().setSet(last.toBuilder().clearRuns().setValue(smallest)));
         }
         return some.build();
     }

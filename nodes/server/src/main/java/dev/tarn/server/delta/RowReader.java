@@ -99,7 +99,7 @@ public final class RowReader {
         Delta delta = expired ? Deltas.expired(found) : found;
         // Only a replica that has come this far is sure to have seen the clock pass.
         long position = expired ? state.position() : Math.max(1, delta.getOffset() + 1);
-        if (fields != null && size(delta) > Limits.REQUEST_BYTES / 2) {
+        if (fields != null && size(delta) > Limits.VALUE_BYTES) {
             delta = FieldChanges.only(fields, delta, codec);
         }
         long bytes = size(delta);

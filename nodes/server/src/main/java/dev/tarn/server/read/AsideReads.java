@@ -1,5 +1,6 @@
 package dev.tarn.server.read;
 
+import dev.tarn.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Shares memory and threads among the reads that have left the network thread, so that no dataset has them all. */
 final class AsideReads {
     static final int THREADS = 16;
+
+    /** Memory is set aside for so many times a large read's bytes: its parts, and buffers that double as they grow. */
+    static final int COPIES = 8;
 
     private static final long MAX_BYTES = 16 << 20;
 
@@ -29,10 +33,14 @@ final class AsideReads {
     private final Executor threads;
     private final Map<Owner, Backlog> backlogs = new HashMap<>();
     private final Map<Long, Long> bytesByDataset = new HashMap<>();
+    private final Queue<Runnable> awaitingTurn = new ArrayDeque<>();
+    private int largeTurns;
     private long bytes;
 
-    AsideReads(Executor threads) {
+    AsideReads(Executor threads, long heapBytes) {
         this.threads = threads;
+        // Two thirds of the heap. Replies are built in direct memory, of which there is as much.
+        largeTurns = Math.clamp(heapBytes * 2 / 3 / COPIES / Limits.REQUEST_BYTES, 1, THREADS);
     }
 
     /** False if there is no room. A dataset may hold as much as it leaves free; its last read may pass that. */
@@ -64,16 +72,42 @@ final class AsideReads {
         if (lane == Lane.DISK) {
             start(owner, read);
         } else {
-            threads.execute(() -> start(owner, read));
+            submit(owner, read);
         }
+    }
+
+    private void submit(Owner owner, Read read) {
+        Runnable task = () -> start(owner, read);
+        if (owner.lane != Lane.LARGE || takeTurn(task)) {
+            threads.execute(task);
+        }
+    }
+
+    private synchronized boolean takeTurn(Runnable task) {
+        if (largeTurns == 0) {
+            awaitingTurn.add(task);
+            return false;
+        }
+        largeTurns--;
+        return true;
+    }
+
+    private synchronized @Nullable Runnable passTurn() {
+        Runnable next = awaitingTurn.poll();
+        largeTurns += next == null ? 1 : 0;
+        return next;
     }
 
     /** Each read queues for a thread anew, behind those of other datasets. */
     private void start(Owner owner, Read read) {
         read.start(() -> {
+            Runnable waiting = owner.lane == Lane.LARGE ? passTurn() : null;
+            if (waiting != null) {
+                threads.execute(waiting);
+            }
             Read next = takeNext(owner);
             if (next != null) {
-                threads.execute(() -> start(owner, next));
+                submit(owner, next);
             }
         });
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes the answers that the server has to check or work out itself: all but the entries that go out as stored. */
 final class CheckedAnswers {
     private static final String DAMAGED = "a read found a damaged entry";
+    private static final int SMALL_ROW_BYTES = 2 << 20;
+    private static final long MOST_MERGED_BYTES = Runtime.getRuntime().maxMemory() / AsideReads.COPIES;
 
     private final LookupBatch lookups;
     private final DatasetCodec codec;
@@ -93,7 +95,7 @@ final class CheckedAnswers {
         RowReader.Resolved resolved;
         try {
             resolved = reader.resolve(
-                    lookups.entry(lookup), held.state(), view == null ? null : view.fields(), this::examine);
+                    lookups.entry(lookup), held.state(), view == null ? null : view.fields(), this::beforeMerging);
         } catch (Lookup.Cold _) {
             throw new Postponed(Lane.WAITING);
         } catch (Lookup.Failed failure) {
@@ -110,6 +112,15 @@ final class CheckedAnswers {
         } else {
             writeStreamed(resolved.position(), value);
         }
+    }
+
+    /** Merging holds several copies of the row on the heap, and only the lane of large reads is bounded by that. */
+    private void beforeMerging(int bytes) {
+        Limits.check("For this server's heap, the size in bytes of a row that has updates", bytes, MOST_MERGED_BYTES);
+        if (bytes > SMALL_ROW_BYTES && lane != Lane.LARGE) {
+            throw new Postponed(Lane.LARGE);
+        }
+        examine(bytes);
     }
 
     private void writeStreamed(long position, byte[] stored) {

@@ -55,7 +55,7 @@ public final class ReadService implements GetService {
     /** @param mayBlock runs the reads that were set aside */
     public ReadService(Catalog catalog, Loop loop, Executor mayBlock, MeterRegistry registry) {
         this.loop = loop;
-        asideReads = new AsideReads(mayBlock);
+        asideReads = new AsideReads(mayBlock, Runtime.getRuntime().maxMemory());
         meters = new ReadMeters(registry);
         waiting = new WaitingReads(catalog, loop);
         MathChoice math = new MathChoice(loop, mayBlock, meters::nanoTime);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -89,7 +88,6 @@ class GrownRowsTest {
     }
 
     @Test
-    @KnownBug(value = "H16", failsWith = "The size in bytes of a key's row")
     void theSmallFieldsOfARowThatNoReplyHoldsCanBeRead() {
         open(List.of(SchemaBuilder.record("Row")
                 .fields()

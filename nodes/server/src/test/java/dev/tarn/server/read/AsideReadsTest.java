@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class AsideReadsTest {
     private final Queue<Runnable> threads = new ArrayDeque<>();
-    private final AsideReads reads = new AsideReads(threads::add);
+    private final AsideReads reads = new AsideReads(threads::add, 8L << 30);
 
     @Test
     void aDatasetThatTakesAllThatItCanLeavesRoomForAnother() {
@@ -23,6 +23,23 @@ class AsideReadsTest {
         reads.release(2, 1 << 20);
         reads.release(1, 1 << 20);
         assertThat(reads.reserve(1, 1 << 20)).isTrue();
+    }
+
+    @Test
+    void largeReadsOfAllDatasetsTakeTurnsOnASmallHeap() {
+        AsideReads few = new AsideReads(threads::add, 1L << 30);
+        List<Integer> order = new ArrayList<>();
+        for (int dataset : List.of(1, 1, 1, 2, 3)) {
+            few.run(dataset, Lane.LARGE, done -> {
+                order.add(dataset);
+                done.run();
+            });
+        }
+        while (!threads.isEmpty()) {
+            assertThat(threads).as("large reads at once").hasSize(1);
+            threads.remove().run();
+        }
+        assertThat(order).containsExactly(1, 1, 2, 3, 1);
     }
 
     @Test
