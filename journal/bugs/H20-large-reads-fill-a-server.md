@@ -15,8 +15,8 @@ aside each allocate their reply later, with no check, and `Buffers` spares a lon
 **Options.** The limit for new requests, 32 MiB, would let one large reply cost the next its place. Holding the read until
 the replies drain would keep a thread or a place in its lane for a caller that may be paused.
 
-**Left.** Replies that are still being built aren't counted. The lanes bound them: two large ones for each dataset, and 16 in
-all.
+Replies that are still being built aren't counted there. Large ones take turns by the size of the heap (see H16), and a server
+has as much direct memory as heap.
 
 **Cost.** A caller that asks for more than 65 MiB at once, and takes it more slowly than the server makes it, sees some reads
 refused.

@@ -1,14 +1,22 @@
-# W40: after the upgrade from 0.1.0, keys with a duration read as absent (open)
+# W40: after the upgrade from 0.1.0, keys with a duration read as absent
 
 **Found by** a tester, a model, in the test of the operator's tools.
 
-**How it shows.** A key column is a `long` with the logical type `duration-millis`. After the upgrade its rows read as absent.
+**How it showed.** A key column is a `long` with the logical type `duration-millis`. After the upgrade its rows read as absent.
 
 **Cause.** 0.1.0 spelled such a key `60000`, and 0.2.0 spells it `PT1M`. The spelling decides the key's hash and partition.
 
-**No fix has been built.** Going back to the count would hide what 0.2.0 has stored. Reading both spellings is no cure for merges,
-since the two lie in different partitions and have no common order. The spelling has to be a property of the dataset: the count
-for one of 0.1.0 that no client of 0.2.0 has written to. The control state doesn't record that yet, and clients of 0.2.0 would have
-to be kept from such a dataset. One that has both spellings needs a new push.
+**Fix.** The spelling is a property of the dataset, `counts_durations`. A state of control format 1 has it on each dataset whose
+schemas mention a duration, wherever that state comes from. The record that goes from format 1 straight to 3 keeps it. Such a key
+can be given in either spelling.
 
-**Test.** `ReleasedKeysTest` is expected to fail.
+**What can't be mended.** In a cluster that 0.2.0 has taken to format 2, a dataset may have keys of both spellings, in different
+partitions and with no common order, and nothing records which client wrote what. It keeps the spelling of 0.2.0, so that nothing
+disappears which that release showed. Its older rows need a new push, as the changelog says.
+
+**Options.** Reading both spellings is no cure for merges. Taking the logical type out of the schema would change the fingerprint
+that stream records bear.
+
+**Cost.** Clients of 0.2.0 don't know the property, so one that goes from 0.1.0 to this release must not use them on such a dataset.
+
+**Test.** `ReleasedKeysTest`, whose first form was expected to fail before the fix.

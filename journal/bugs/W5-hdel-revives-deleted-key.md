@@ -5,13 +5,23 @@
 **How it showed.** `HDEL` on one connection, just after another's `DEL`, left a record of defaults for good. On a row that
 still lacks a required field, `HDEL` wrote nothing, and the field came back.
 
-**Cause, as reported.** `RedisWrites.clearFields` decides by a read. It believes a stale "present" and sends a `set`, which
-starts a record; and it takes an unfinished row for an absent one. The log's order should decide.
+**Cause.** `RedisWrites.clearFields` decided by a read. It believed a stale "present" and sent a `set`, which starts a record; and
+it took an unfinished row for an absent one.
 
-**Open.** No fix has been tried. Waiting for a current read on "present" too would close the shown case, but not a `DEL` between
-the read and the `set`. The whole fix is a `set` that counts only on a row that exists. A delta doesn't know its pushed row, so
-such a change must stay conditional there until a put or another change has started the row. Old servers and embedded readers
-would take it for a plain `set`, so it needs a record format that they refuse.
+**Fix.** `HDEL` always writes a `set` that counts only if the key has a row, whole or not, at its place in the log. Each version's
+fold decides that, and looks the key up in its base if the stream doesn't tell. The read is left only for the reply's count.
 
-**Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted` is expected to fail. The unfinished row has no test: the
-gateway's stand-in for the cluster keeps only whole rows.
+Such a record is in stream format 3, which writers use only in control format 3. A server refuses a chunk that has one to a
+caller of an earlier release, which would take it for a plain `set`.
+
+Compaction could drop the `set` that had started the row, for a later one of the same fields. That matters only if the cleared
+field's default isn't null, so only then does the record end the run within which sets replace each other.
+
+**Options.** Waiting for a current read would not close a `DEL` between the read and the `set`. Keeping the condition in the delta
+until a read proved needless, since deltas are folded only once the base is whole.
+
+**Cost.** `HDEL` is refused until all servers are upgraded, and writes a record for an absent key too. An embedded reader of 0.2.0
+stops before the first such record, with a growing lag. Its count can still be that of a stale read.
+
+**Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted`, which was expected to fail before; `ConditionalSetsTest`; and
+such sets among `StreamModelTest`'s writes. Neither `hdel_revives_deleted_key.py` nor `hdel_is_lost_on_started_row.py` shows it any more.
