@@ -12,11 +12,13 @@ import org.apache.avro.Schema;
  */
 final class RenameRules {
     private final Predicate<String> wasUsed;
+    private final JoinedFields joined;
     private final IdentityHashMap<Schema, Set<Schema>> checked = new IdentityHashMap<>();
 
     /** {@code wasUsed} tells whether any schema has had a field of some name. */
-    RenameRules(Predicate<String> wasUsed) {
+    RenameRules(Predicate<String> wasUsed, JoinedFields joined) {
         this.wasUsed = wasUsed;
+        this.joined = joined;
     }
 
     void check(Schema earlier, Schema next) {
@@ -32,6 +34,7 @@ final class RenameRules {
                 case RECORD -> {
                     if (checked.computeIfAbsent(from, unused -> Sets.newIdentityHashSet())
                             .add(to)) {
+                        joined.check(from, to);
                         from.getFields().forEach(field -> checkField(from, field, to));
                     }
                 }

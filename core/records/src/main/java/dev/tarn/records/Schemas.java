@@ -135,10 +135,13 @@ public final class Schemas {
             OrderColumn.check(value, orderBy);
         }
         Supplier<Set<String>> used = Suppliers.memoize(this::allFieldNames);
+        JoinedFields joined = new JoinedFields();
         parsableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
             checkAgainst(
-                    id, value, later -> new RenameRules(name -> used.get().contains(name)).check(value(id), later));
+                    id,
+                    value,
+                    later -> new RenameRules(name -> used.get().contains(name), joined).check(value(id), later));
         });
     }
 

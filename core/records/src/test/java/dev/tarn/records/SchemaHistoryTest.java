@@ -8,12 +8,18 @@ import static dev.tarn.records.Fixtures.record;
 import static dev.tarn.records.Fixtures.row;
 import static dev.tarn.records.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.collect.Lists;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No accepted change of schema hides a stored value, or turns it into another. */
 class SchemaHistoryTest {
@@ -109,6 +115,50 @@ class SchemaHistoryTest {
                 () -> codec(first).schemas().checkNext(row("b ['null','string'],'aliases':['a']")), "'b'", "string");
         schemas.checkNext(row("b ['null','int'],'aliases':['a']"));
         schemas.checkNext(first);
+    }
+
+    /** Each schema's fields, with a field's aliases after colons. The last schema is the new one. */
+    private static String[] history(String schemas, boolean nested) {
+        return Stream.of(schemas.split("/", -1))
+                .map(schema -> Stream.of(schema.split(" "))
+                        .filter(field -> !field.isEmpty())
+                        .map(field -> List.of(field.split(":")))
+                        .map(names -> names.get(0) + " ['null','int'],'aliases':"
+                                + Lists.transform(names.subList(1, names.size()), alias -> "'" + alias + "'"))
+                        .toArray(String[]::new))
+                .map(fields -> nested ? row("s ['null'," + record("S", fields) + "]") : row(fields))
+                .toArray(String[]::new);
+    }
+
+    private static void checkLast(String[] history) {
+        codec(Arrays.copyOf(history, history.length - 1)).schemas().checkNext(history[history.length - 1]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a b/b/a:b",
+                "a b/a:b",
+                "a b/c:a:b",
+                "a z/z/b z/a:b z",
+                "a z/b z/b:a z",
+                "a/c:a b/b/a:b",
+                "a b/b/a:b/b/a:b"
+            })
+    void twoFieldsNeverBecomeOne(String schemas) {
+        for (boolean nested : List.of(false, true)) {
+            assertRefused(() -> checkLast(history(schemas, nested)), "different fields");
+        }
+    }
+
+    /** The last two had joined two fields before that was refused. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a b/b/c:b", "a/b:a/a:b", "a/b:a/a/c:a:b", "a z/b:a z/z/b:a z", "a b/b/a:b/a:b z", "a b/b/a:b/b"
+            })
+    void oneFieldMayHaveManyNames(String schemas) {
+        assertThatNoException().isThrownBy(() -> checkLast(history(schemas, false)));
+        assertThatNoException().isThrownBy(() -> checkLast(history(schemas, true)));
     }
 
     @Test
