@@ -9,9 +9,6 @@
 **Fix.** From control format 3 on, a version that is restored by name gets a new way back: the first older push among the one
 being left and those that plain rollbacks would have reached from it.
 
-**A wrong first fix** always took the one being left. That is right only when going forward again. After `--to 0`, or `--to` an
-older rejected push, the next rollback served the push that had just been rejected. A tester, a model, found that: report
-core2-second-rollback-returns-rejected.md.
+A first fix caused [W51](W51-second-rollback-returns.md).
 
-**Test.** `ReleasesTest.aRejectedPushReturnsOnlyByName`, and `goingBackByNameLeavesNoWayToThePushThatItRejects`, which fails
-with the first fix.
+**Test.** `ReleasesTest.aRejectedPushReturnsOnlyByName`.

@@ -19,10 +19,10 @@ public final class Row {
     Row(Dataset dataset, byte[] key, byte @Nullable [] value) {
         this.key = key;
         this.value = value;
-        codec = DatasetCodec.of(dataset);
-        if (value != null
-                && !codec.isBytes()
-                && ValueCodec.schemaId(ByteBuffer.wrap(value)) > dataset.getSchemasCount()) {
+        DatasetCodec known = DatasetCodec.of(dataset);
+        int schemaId = value == null || known.isBytes() ? 0 : ValueCodec.schemaId(ByteBuffer.wrap(value));
+        codec = known.showing(schemaId);
+        if (schemaId > dataset.getSchemasCount()) {
             throw new TarnException(ErrorCode.UNAVAILABLE, "A row has a schema that this process doesn't know yet");
         }
     }

@@ -102,10 +102,10 @@ final class Answers {
         return -1;
     }
 
-    /** Of a dataset of records: how many schemas it takes to read the values. */
-    int schemasNamed(Codings.Known base) {
-        boolean compressed = base.coding().dictionary().isPresent();
-        int highest = compressed ? base.schemas() : 0;
+    /** Of a dataset of records: the highest schema that a value names, but for those that the base has compressed. */
+    int schemaNamed(Coding base) {
+        boolean compressed = base.dictionary().isPresent();
+        int highest = 0;
         for (int key = 0; key < arrays.length; key++) {
             byte[] array = arrays[key];
             if (array != null && lengths[key] > 0 && !(compressed && mayBeCompressed(key))) {

@@ -5,10 +5,12 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Loop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,10 +35,10 @@ final class Delivery {
         this.restart = restart;
     }
 
-    /** How many of the dataset's schemas it takes to read the answers. */
-    static int schemasNeeded(Dataset dataset, @Nullable View view, Answers answers, Codings.Known base) {
+    /** See {@link Answers#schemaNamed}. 0 where values name none. */
+    static int schemaNamed(Dataset dataset, @Nullable View view, Answers answers, Coding base) {
         boolean namesSchemas = dataset.getSpec().getKeyColumnsCount() > 0 && !(view instanceof View.Score);
-        return namesSchemas ? answers.schemasNamed(base) : 0;
+        return namesSchemas ? answers.schemaNamed(base) : 0;
     }
 
     void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
@@ -48,7 +50,7 @@ final class Delivery {
             // A server decodes what it makes a view of.
             int compressed = request.view() == null ? answers.firstCompressed() : -1;
             if (compressed < 0) {
-                awaitSchemas(request, route.dataset, batch, answers, Codings.UNASKED);
+                awaitSchemas(request, batch.dataset, batch, answers, Codings.UNASKED);
             } else {
                 awaitCoding(request, route, batch, answers, batch.partitions[compressed]);
             }
@@ -64,7 +66,7 @@ final class Delivery {
         }
         request.after(known.exceptionally(failure -> null), () -> {
             if (!known.isCompletedExceptionally()) {
-                awaitSchemas(request, route.dataset, batch, answers, known.join());
+                awaitSchemas(request, batch.dataset, batch, answers, known.join());
             } else if (!request.result().isDone()) {
                 // The version is gone, or its replicas are.
                 restart.accept(request);
@@ -82,17 +84,32 @@ final class Delivery {
 
     private void awaitSchemas(
             ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Codings.Known base) {
-        int schemas = schemasNeeded(dataset, request.view(), answers, base);
-        if (schemas <= dataset.getSchemasCount()) {
-            complete(request, dataset, batch, answers, base.coding());
+        int named = schemaNamed(dataset, request.view(), answers, base.coding());
+        int schemas = Math.max(named, base.coding().dictionary().isPresent() ? base.schemas() : 0);
+        if (canRead(dataset, schemas, answers.version)) {
+            complete(request, showing(dataset, named), batch, answers, base.coding());
             return;
         }
-        Function<ClusterState, Dataset> ours =
-                state -> States.requireDataset(state, request.dataset(), dataset.getId());
+        Function<ClusterState, Dataset> ours = state -> PushSchemas.preview(
+                States.requireDataset(state, request.dataset(), dataset.getId()),
+                request.options().heldPush());
         request.after(
                 control.await(
-                        state -> ours.apply(state).getSchemasCount() >= schemas, request.deadlineMs() - loop.nowMs()),
-                () -> complete(request, ours.apply(control.state()), batch, answers, base.coding()));
+                        state -> canRead(ours.apply(state), schemas, answers.version),
+                        request.deadlineMs() - loop.nowMs()),
+                () -> complete(request, showing(ours.apply(control.state()), named), batch, answers, base.coding()));
+    }
+
+    /** A version that the state lacks may have shown a schema. */
+    private static boolean canRead(Dataset dataset, int schemas, long version) {
+        return schemas <= dataset.getSchemasCount()
+                && (dataset.getUnshownSchemasCount() == 0
+                        || version <= States.newestVersion(dataset).getNumber());
+    }
+
+    /** A writer may have had the values' schema shown, unknown to this state. */
+    static Dataset showing(Dataset dataset, int schemaId) {
+        return dataset.getUnshownSchemasCount() == 0 ? dataset : PushSchemas.showing(dataset, List.of(schemaId));
     }
 
     private void complete(ReadRequest<?> request, Dataset dataset, Batch batch, Answers answers, Coding coding) {

@@ -75,12 +75,18 @@ public final class LocalRead {
         answers.keep(reply);
         int compressed = view == null ? answers.firstCompressed() : -1;
         Coding coding = compressed < 0 ? Coding.PLAIN : codings.apply(batch.partitions[compressed]);
-        if (Delivery.schemasNeeded(dataset, view, answers, new Codings.Known(coding, 0)) > dataset.getSchemasCount()) {
+        int named = Delivery.schemaNamed(dataset, view, answers, coding);
+        if (named > dataset.getSchemasCount()) {
             return null;
         }
         long streamLagMs = Math.min(lagMs, lagMs - reply.lagMs() + reply.streamLagMs());
         ValueViews values = new ValueViews(
-                answers, batch.order, coding, lagMs, lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs, dataset);
+                answers,
+                batch.order,
+                coding,
+                lagMs,
+                lagMs < GetReply.UNKNOWN_LAG_MS ? streamLagMs : lagMs,
+                Delivery.showing(dataset, named));
         if (session != null) {
             session.observe(dataset, version, batch.partitions, answers.positions);
         }

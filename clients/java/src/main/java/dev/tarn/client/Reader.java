@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.View;
 import dev.tarn.protocol.runtime.Lane;
@@ -197,10 +198,10 @@ final class Reader implements ReadSource {
         if (route == null) {
             throw new TarnException(ErrorCode.NOT_FOUND, "There is no dataset named " + request.dataset());
         }
+        long held = request.options().heldPush();
+        Dataset dataset = held == 0 ? route.dataset : PushSchemas.preview(route.dataset, held);
         Batch batch = new Batch(
-                route.dataset,
-                request.keys().apply(route.dataset),
-                request.options().session());
+                dataset, request.keys().apply(dataset), request.options().session());
         batch.freshFromMs = freshFromMs(request.options().session(), nowMs);
         ReadCache cache = cacheFor(request);
         CacheUse use = cache == null ? null : new CacheUse(cache, batch, request.view(), route.versions);

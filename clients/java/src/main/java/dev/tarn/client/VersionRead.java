@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -164,7 +165,7 @@ final class VersionRead {
                 request.view(),
                 true,
                 (int) (request.deadlineMs() - part.sentMs),
-                request.view() == null ? 0 : batch.dataset.getSchemasCount(),
+                request.view() == null ? 0 : PushSchemas.newestShown(batch.dataset),
                 part.replica.remote(),
                 held);
     }

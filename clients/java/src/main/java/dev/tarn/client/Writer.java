@@ -11,6 +11,7 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.runtime.Loop;
@@ -153,8 +154,10 @@ final class Writer {
         if (known.find(schema).isPresent()) {
             return completedFuture(dataset);
         }
-        Command.Builder add =
-                Command.newBuilder().setAddSchema(known.evolve(schema)).setExtendsSchemas(known.newestId());
+        Command.Builder add = Command.newBuilder()
+                .setAddSchema(known.evolve(schema))
+                .setExtendsSchemas(known.newestId())
+                .setExtendsShown(PushSchemas.newestShown(dataset));
         return commands.submit(dataset, add, deadlineMs - loop.nowMs())
                 .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
                         ? CompletableFuture.failedFuture(failure)
@@ -162,6 +165,7 @@ final class Writer {
                             Dataset now = States.requireDataset(
                                     state, dataset.getSpec().getName(), dataset.getId());
                             return now.getSchemasCount() > known.newestId()
+                                            || PushSchemas.newestShown(now) != add.getExtendsShown()
                                     ? register(now, schema, deadlineMs)
                                     : CompletableFuture.failedFuture(failure);
                         }));

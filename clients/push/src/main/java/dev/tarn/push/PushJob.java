@@ -13,6 +13,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
 import java.util.Collection;
@@ -260,7 +261,7 @@ public final class PushJob {
         return push.getStage() == Push.Stage.ACTIVATED
                 || (push.getHeld()
                         && States.readyToActivate(state, push.getId())
-                        && !States.awaitsSchemas(state.getDatasetsOrThrow(name()), push));
+                        && !PushSchemas.outdated(state.getDatasetsOrThrow(name()), push));
     }
 
     /** Throws if the push has been aborted. */

@@ -7,6 +7,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -100,6 +101,7 @@ public final class SchemaPlan {
 
     private void register(Admin admin, long pushId) {
         List<String> schemas = planned.getSchemasList();
+        int shown = PushSchemas.newestShown(before);
         for (String schema : added) {
             int index = schemas.indexOf(schema);
             Command add = Command.newBuilder()
@@ -108,11 +110,15 @@ public final class SchemaPlan {
                     .setAddSchema(schema)
                     .setSchemaOfPush(pushId)
                     .setExtendsSchemas(index)
+                    .setExtendsShown(shown)
                     .build();
             Dataset now = States.requireDataset(TarnClient.await(admin.submit(add)), add.getDataset(), planned.getId());
             if (now.getSchemasList().indexOf(schema) != index) {
                 throw new TarnException(
                         ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
+            }
+            if (!now.getUnshownSchemasList().contains(index + 1)) {
+                shown = index + 1;
             }
         }
     }

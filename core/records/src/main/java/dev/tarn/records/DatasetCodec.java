@@ -45,6 +45,16 @@ public final class DatasetCodec {
         return CODECS.get(new Definition(definition.spec, definition.schemas, definition.unshown, true));
     }
 
+    /** The same, for a reader to whom this schema is shown already. */
+    public DatasetCodec showing(int schemaId) {
+        if (!definition.unshown.contains(schemaId)) {
+            return this;
+        }
+        List<Integer> rest =
+                definition.unshown.stream().filter(id -> id != schemaId).toList();
+        return CODECS.get(new Definition(definition.spec, definition.schemas, rest, definition.newestOnly));
+    }
+
     /** Whether keys and values are opaque bytes, which have no schema. */
     public boolean isBytes() {
         return schemas.isBytes();

@@ -162,6 +162,10 @@ public final class Schemas {
                 return texts.get(id - 1);
             }
         }
+        return distinct(text);
+    }
+
+    private String distinct(String text) {
         Set<String> taken = Set.copyOf(texts);
         StringBuilder distinct = new StringBuilder(text);
         while (taken.contains(distinct.toString())) {
@@ -195,6 +199,15 @@ public final class Schemas {
         String text = asNewest(next.toString());
         checkNext(text);
         return text;
+    }
+
+    /**
+     * A text that the dataset doesn't have yet, of the newest schema plus the new fields of one that isn't shown. Throws if
+     * that has a field which has been removed.
+     */
+    public String join(int unshownId) {
+        requireShown(row(unshownId));
+        return distinct(evolve(row(unshownId)));
     }
 
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */

@@ -11,7 +11,11 @@ import dev.tarn.proto.Decision;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.DatasetCodec;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -51,20 +55,44 @@ final class Pushes {
             for (Push push : dataset.getPushesList()) {
                 if (push.getStage() == Push.Stage.WRITING) {
                     writing.put(push.getId(), checkTouched(dataset, push, nowMs));
+                } else if (push.getStage() == Push.Stage.SEALED && PushSchemas.outdated(dataset, push)) {
+                    joinSchemas(dataset, push);
                 } else if (push.getStage() == Push.Stage.SEALED
-                        && (!push.getHeld() || States.awaitsSchemas(dataset, push))
+                        && !push.getHeld()
                         && States.readyToActivate(state, push.getId())) {
                     Activate.Builder activate = Activate.newBuilder()
                             .setDataset(dataset.getSpec().getName())
                             .setPushId(push.getId());
-                    Decision.Builder decision = push.getHeld()
-                            ? Decision.newBuilder().setShowSchemas(activate)
-                            : Decision.newBuilder().setActivate(activate);
-                    term.once(new Job("activate", push.getId()), () -> term.decide(decision));
+                    term.once(
+                            new Job("activate", push.getId()),
+                            () -> term.decide(Decision.newBuilder().setActivate(activate)));
                 }
             }
         }
         touches = writing;
+    }
+
+    /** Gives the push a schema with both its new columns and those that have been shown meanwhile. */
+    private void joinSchemas(Dataset dataset, Push push) {
+        term.once(new Job("join", push.getId()), () -> {
+            String joined;
+            try {
+                joined = DatasetCodec.of(dataset).schemas().join(Collections.max(push.getSchemasList()));
+            } catch (TarnException misfit) {
+                String reason = "The dataset got another schema meanwhile, which the push's doesn't fit. ";
+                return term.command(abortion(
+                        dataset,
+                        push.getId(),
+                        PushFailure.newBuilder()
+                                .setMessage(reason + misfit.getMessage())
+                                .build()));
+            }
+            return term.command(about(dataset)
+                    .setAddSchema(joined)
+                    .setSchemaOfPush(push.getId())
+                    .setSchemasChecked(dataset.getSchemasCount())
+                    .setExtendsShown(PushSchemas.newestShown(dataset)));
+        });
     }
 
     void failed(AbortCause cause) {
@@ -93,9 +121,13 @@ final class Pushes {
     private void abort(Dataset dataset, long pushId, PushFailure failure) {
         term.once(new Job("abort", pushId), () -> {
             LOG.info("Aborting a push to {}: {}", dataset.getSpec().getName(), failure.getMessage());
-            return term.command(about(dataset)
-                    .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure)));
+            return term.command(abortion(dataset, pushId, failure));
         });
+    }
+
+    private static Command.Builder abortion(Dataset dataset, long pushId, PushFailure failure) {
+        return about(dataset)
+                .setAbortPush(AbortPush.newBuilder().setPushId(pushId).setFailure(failure));
     }
 
     /** Age is counted in heartbeats, which need no clock and are never early. A region that is behind may need the old base. */

@@ -2,15 +2,20 @@ package dev.tarn.controller;
 
 import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LogPosition;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
+import dev.tarn.protocol.control.Lineage;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
@@ -45,13 +50,33 @@ class PushSchemasTest {
     }
 
     private List<String> shown() {
-        return schemas().newestValue().getFields().stream()
+        return columns(cluster.dataset());
+    }
+
+    private List<String> previewed(long push) {
+        return columns(PushSchemas.preview(cluster.dataset(), push));
+    }
+
+    private static List<String> columns(Dataset dataset) {
+        return DatasetCodec.of(dataset).schemas().newestValue().getFields().stream()
                 .map(Schema.Field::name)
                 .toList();
     }
 
+    private Command.Builder addition(String column, long push) {
+        return command()
+                .setAddSchema(schemas().evolve(with(column)))
+                .setSchemaOfPush(push)
+                .setExtendsShown(schemas().currentId());
+    }
+
     private void add(String column, long push) {
-        cluster.run(command().setAddSchema(schemas().evolve(with(column))).setSchemaOfPush(push));
+        cluster.run(addition(column, push));
+    }
+
+    private void release(long push) {
+        cluster.run(command().setReleasePush(push));
+        cluster.loop.runFor(5_000);
     }
 
     private void begin(long push, String column) {
@@ -60,9 +85,13 @@ class PushSchemasTest {
     }
 
     private void load(long push, boolean hold) {
+        load(push, hold, Lineage.position(cluster.state()));
+    }
+
+    private void load(long push, boolean hold, LogPosition seen) {
         SealPush.Builder seal = SealPush.newBuilder().setPushId(push).setHold(hold);
         seal.getManifestBuilder().addPartitions(PartitionManifest.newBuilder().setKeys(1));
-        cluster.run(command().setSealPush(seal));
+        cluster.run(command().setSealPush(seal).setSeen(seen));
         cluster.loop.runFor(5_000);
     }
 
@@ -82,23 +111,25 @@ class PushSchemasTest {
     }
 
     @Test
-    void aHeldPushShowsItsColumnsOnceItIsLoaded() {
+    void aHeldPushShowsItsColumnsOnlyToThoseWhoReadIt() {
         begin(1, "new");
         load(1, true);
+        assertThat(shown()).containsExactly("n");
+        assertThat(previewed(1)).containsExactly("n", "new");
+        release(1);
         assertThat(shown()).containsExactly("n", "new");
     }
 
     @Test
-    @KnownBug(value = "W30", failsWith = "the columns after the abort")
     void aHeldPushThatIsAbortedTakesItsColumnsAway() {
         begin(1, "new");
         load(1, true);
         cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
-        assertThat(shown()).as("the columns after the abort").containsExactly("n");
+        assertThat(shown()).containsExactly("n");
     }
 
     @Test
-    void aWriterMayBringTheSameColumnMeanwhileButAnotherEndsThePush() {
+    void aPushKeepsTheColumnsThatWritersBringMeanwhile() {
         begin(1, "new");
         add("new", 0);
         assertThat(shown()).containsExactly("n", "new");
@@ -108,6 +139,57 @@ class PushSchemasTest {
         begin(2, "pushed");
         add("written", 0);
         assertThat(shown()).containsExactly("n", "new", "written");
-        assertThat(States.push(cluster.dataset(), 2).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
+        load(2, false);
+        assertThat(shown()).containsExactly("n", "new", "written", "pushed");
+    }
+
+    @Test
+    void heldPushesKeepEachOthersColumns() {
+        begin(1, "a");
+        load(1, true);
+        begin(2, "b");
+        load(2, true);
+        assertThat(previewed(2)).containsExactly("n", "b");
+        release(1);
+        assertThat(shown()).containsExactly("n", "a");
+        assertThat(previewed(2)).containsExactly("n", "a", "b");
+        release(2);
+        assertThat(shown()).containsExactly("n", "a", "b");
+    }
+
+    @Test
+    void aSchemaThatWasDerivedBeforeAPushWasServedHidesNoneOfItsColumns() {
+        begin(1, "a");
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(2)));
+        Command.Builder writers = addition("written", 0);
+        Command.Builder pushers = addition("b", 2);
+        load(1, false);
+
+        assertThatThrownBy(() -> cluster.run(writers)).hasMessageContaining("try again");
+        cluster.run(pushers);
+        load(2, false);
+        assertThat(shown()).containsExactly("n", "a", "b");
+    }
+
+    @Test
+    void aPushIsAbortedIfOneOfItsColumnsIsRemovedMeanwhile() {
+        begin(1, "new");
+        load(1, true);
+        cluster.run(command().setAddSchema(with("other").toString()));
+        cluster.loop.runFor(1_000);
+        assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
+        assertThat(shown()).containsExactly("other");
+    }
+
+    @Test
+    void anEarlierReleasesRetryShowsTheColumnsThatItTookForShown() {
+        begin(1, "new");
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(2)));
+        load(
+                2,
+                false,
+                Lineage.position(cluster.state()).toBuilder().clearKnownFormat().build());
+        assertThat(shown()).containsExactly("n", "new");
     }
 }

@@ -66,7 +66,7 @@ public final class GetDocument implements Json.Content {
             Function<KeyCodec, List<byte[]>> keys,
             @Nullable List<String> fields,
             ReadOptions options) {
-        boolean whole = fields == null || areAll(fields, datasets.known(dataset));
+        boolean whole = fields == null || (options.heldPush() == 0 && areAll(fields, datasets.known(dataset)));
         return datasets.read(dataset, keys, fields == null || whole ? null : new View.Fields(fields), options)
                 .thenApply(result -> new GetDocument(result, fields, whole, options));
     }

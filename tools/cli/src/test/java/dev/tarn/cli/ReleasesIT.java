@@ -118,6 +118,27 @@ class ReleasesIT {
         assertThatThrownBy(() -> read(east, held)).hasMessageContaining("no held push " + id);
     }
 
+    @Test
+    void onlyThoseWhoReadAHeldPushSeeItsNewColumn() throws IOException {
+        create("held-column");
+        push("old");
+        Path rows = Files.writeString(
+                temp.resolve("wider.jsonl"), "{\"id\":1,\"text\":\"a\",\"n\":7}\n{\"id\":2,\"text\":\"b\",\"n\":8}\n");
+        String id = cluster.tarn("push", name, rows.toString(), "--as-of=now", "--hold", "--compress")
+                .get("push")
+                .asText();
+        assertThat(cluster.tarn("get", name, "1", "--push", id).get("values"))
+                .hasToString("[{\"text\":\"a\",\"n\":7}]");
+        assertThat(cluster.tarn("get", name, "2", "--push", id, "--fields", "n").get("values"))
+                .hasToString("[{\"n\":8}]");
+        assertThat(Exports.rows(cluster, name, "--batch", id)).contains("{'id':1,'text':'a','n':7}");
+        assertThat(cluster.tarn("get", name, "1").get("values")).hasToString("[{\"text\":\"old\"}]");
+
+        cluster.tarn("abort", name);
+        push("next", "--compress");
+        assertThat(cluster.tarn("get", name, "1").get("values")).hasToString("[{\"text\":\"next\"}]");
+    }
+
     private void create(String dataset, String... options) {
         name = dataset;
         cluster.tarn(with(options, "dataset", "create", name, "--key=id", "--partitions=3", "--schema", SCHEMA));

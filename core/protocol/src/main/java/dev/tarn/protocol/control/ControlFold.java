@@ -150,7 +150,7 @@ public final class ControlFold {
         switch (command.getActionCase()) {
             case ADD_SCHEMA -> {
                 if (States.inFormat(state, 3)) {
-                    PushSchemas.add(dataset, offset, command);
+                    PushSchemas.add(dataset, command);
                 } else {
                     DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
                 }
@@ -171,7 +171,10 @@ public final class ControlFold {
             case SET_REPLICAS -> DatasetRules.setReplicas(dataset, command.getSetReplicas());
             case BEGIN_PUSH -> PushRules.begin(state, dataset, offset, command.getBeginPush());
             case TOUCH_PUSH -> PushRules.touch(dataset, offset, command.getTouchPush());
-            case SEAL_PUSH -> PushRules.seal(state, dataset, command.getSealPush());
+            case SEAL_PUSH -> {
+                PushSchemas.adoptUnshown(dataset, command);
+                PushRules.seal(state, dataset, command.getSealPush());
+            }
             case RELEASE_PUSH -> PushRules.release(dataset, command.getReleasePush());
             case ABORT_PUSH -> PushRules.abort(state, dataset, offset, command.getAbortPush());
             case ROLL_BACK_FROM -> RollbackRules.rollBack(state, dataset, offset, command);
@@ -195,7 +198,6 @@ public final class ControlFold {
             case ACTIVATE -> VersionRules.activate(state, offset, decision.getActivate());
             case RETIRE_ID -> DatasetRules.retireUnused(state, decision.getRetireId());
             case DELETED_BATCH -> TopicRules.deleted(state, decision.getDeletedBatch());
-            case SHOW_SCHEMAS -> PushSchemas.showHeld(state, decision.getShowSchemas());
             case MOVE_HORIZON -> HorizonRules.move(state, offset, decision.getMoveHorizon());
             case AUDIT -> TopicRules.audit(state, decision.getAudit());
             case ACTION_NOT_SET -> throw Rejections.invalid("The decision has no action that this release knows");

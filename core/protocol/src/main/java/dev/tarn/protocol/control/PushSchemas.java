@@ -1,66 +1,101 @@
 package dev.tarn.protocol.control;
 
-import dev.tarn.proto.Activate;
-import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.Push;
-import dev.tarn.proto.PushFailure;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * The fold's rules, from format 3 on, for a schema that a push brings. Servers need it to load the push, so it gets its
- * id at once, but a push that fails must change no read, so it is shown only later.
+ * id at once, but a push that isn't served must change no read, so it is shown only with the activation.
  */
-final class PushSchemas {
+public final class PushSchemas {
     private PushSchemas() {}
 
-    static void add(Dataset.Builder dataset, long offset, Command command) {
+    /** The id of the newest schema that is shown, or 0. */
+    public static int newestShown(DatasetOrBuilder dataset) {
+        int id = dataset.getSchemasCount();
+        while (dataset.getUnshownSchemasList().contains(id)) {
+            id--;
+        }
+        return id;
+    }
+
+    /** Whether another schema has been shown since the push's were derived. They must then be joined before it is served. */
+    public static boolean outdated(DatasetOrBuilder dataset, Push push) {
+        return !Collections.disjoint(push.getSchemasList(), dataset.getUnshownSchemasList())
+                && push.getSchemasOver() != newestShown(dataset);
+    }
+
+    /** The dataset as it would be if the push were served. */
+    public static Dataset preview(Dataset dataset, long pushId) {
+        return States.push(dataset, pushId)
+                .map(push -> showing(dataset, push.getSchemasList()))
+                .orElse(dataset);
+    }
+
+    /** For a reader that has met one of these schemas in a value, which it may do before it hears that they are shown. */
+    public static Dataset showing(Dataset dataset, List<Integer> ids) {
+        if (Collections.disjoint(ids, dataset.getUnshownSchemasList())) {
+            return dataset;
+        }
+        Dataset.Builder shown = dataset.toBuilder();
+        show(shown, ids);
+        return shown.build();
+    }
+
+    static void add(Dataset.Builder dataset, Command command) {
         int before = dataset.getSchemasCount();
+        int shown = newestShown(dataset);
+        int over = command.hasExtendsShown() ? command.getExtendsShown() : shown;
         DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
         int id = dataset.getSchemasList().indexOf(command.getAddSchema()) + 1;
-        long pushId = command.getSchemaOfPush();
-        if (id > before) {
-            abortOthers(dataset, offset, pushId);
+        boolean unshown = dataset.getUnshownSchemasList().contains(id);
+        if (id <= before && !unshown) {
+            return;
         }
         // Without a first schema no server could read a key.
-        if (pushId == 0 || id == 1) {
+        if (command.getSchemaOfPush() == 0 || id == 1) {
+            if (over != shown) {
+                throw changedMeanwhile();
+            }
             show(dataset, List.of(id));
             return;
         }
-        Push push = PushRules.notAborted(dataset, pushId);
-        boolean unshown = dataset.getUnshownSchemasList().contains(id);
-        if (push.getSchemasList().contains(id) || (id <= before && !unshown)) {
+        Push push = PushRules.notAborted(dataset, command.getSchemaOfPush());
+        if (push.getSchemasList().contains(id)) {
             return;
         }
         if (id < before || !States.running(push)) {
-            throw Rejections.conflict("The dataset got another schema while the rows were read; try again");
+            throw changedMeanwhile();
         }
         if (!unshown) {
             dataset.addUnshownSchemas(id);
         }
-        PushRules.replace(dataset, push.toBuilder().addSchemas(id));
+        PushRules.replace(dataset, push.toBuilder().addSchemas(id).setSchemasOver(over));
     }
 
-    /** The new schema was derived without theirs, and would hide their columns for good. */
-    private static void abortOthers(Dataset.Builder dataset, long offset, long pushId) {
-        for (Push push : List.copyOf(dataset.getPushesList())) {
-            if (push.getId() != pushId && States.running(push) && States.awaitsSchemas(dataset, push)) {
-                PushRules.abort(
-                        dataset,
-                        offset,
-                        push.getId(),
-                        PushFailure.newBuilder()
-                                .setMessage("The dataset got another schema while the push was loaded; try again")
-                                .build());
-            }
+    private static RuntimeException changedMeanwhile() {
+        return Rejections.conflict("The dataset got another schema while the rows were read; try again");
+    }
+
+    /**
+     * A pusher of an earlier release takes the last schema for a shown one, and so brings none for its columns. What that
+     * schema was derived from is not known.
+     */
+    static void adoptUnshown(Dataset.Builder dataset, Command seal) {
+        int last = dataset.getSchemasCount();
+        if (seal.getSeen().getKnownFormat() < 3
+                && dataset.getUnshownSchemasList().contains(last)) {
+            States.push(dataset, seal.getSealPush().getPushId())
+                    .filter(push -> push.getStage() == Push.Stage.WRITING
+                            && !push.hasCheckpointOf()
+                            && push.getSchemasCount() == 0)
+                    .ifPresent(
+                            push -> PushRules.replace(dataset, push.toBuilder().addSchemas(last)));
         }
-    }
-
-    static void showHeld(ClusterState.Builder state, Activate loaded) {
-        Dataset.Builder dataset = States.requireDataset(state, loaded.getDataset(), 0).toBuilder();
-        show(dataset, PushRules.notAborted(dataset, loaded.getPushId()).getSchemasList());
-        state.putDatasets(loaded.getDataset(), dataset.build());
     }
 
     static void show(Dataset.Builder dataset, List<Integer> ids) {

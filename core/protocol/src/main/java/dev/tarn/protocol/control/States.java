@@ -14,7 +14,6 @@ import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Server;
 import dev.tarn.proto.Version;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -235,11 +234,6 @@ public final class States {
         return dataset.getPushesList().stream()
                 .filter(push -> push.getId() == id)
                 .findFirst();
-    }
-
-    /** Whether the push has brought a schema that isn't shown yet. */
-    public static boolean awaitsSchemas(DatasetOrBuilder dataset, Push push) {
-        return !Collections.disjoint(push.getSchemasList(), dataset.getUnshownSchemasList());
     }
 
     /** Whether the push may yet become a version. */

@@ -32,7 +32,10 @@ final class VersionRules {
         if (push.getStage() == Push.Stage.ACTIVATED) {
             return;
         }
-        if (push.getStage() != Push.Stage.SEALED || push.getHeld() || !States.readyToActivate(state, push.getId())) {
+        if (push.getStage() != Push.Stage.SEALED
+                || push.getHeld()
+                || PushSchemas.outdated(dataset, push)
+                || !States.readyToActivate(state, push.getId())) {
             throw Rejections.conflict("The push is not ready to be activated");
         }
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param asStored whether entries may come as they are stored, unchecked. Reading the reply then checks them, and fails
  *     with CORRUPT if one is not right; ask again {@link #checkedByServer}, which lets the server find and repair it
  * @param timeoutMs after this long nobody waits for the reply
- * @param schemas how many of the dataset's schemas the server must know, for the view to mean what the caller meant
+ * @param schemas the newest schema that the caller shows. The server must know it, for the view to mean the same
  * @param abroad whether the caller is in another region than the server, whose canary is then not current for it
  * @param held per key, the position of a whole value of this version that the caller has, or {@link #NOT_HELD}. A
  *     server may confirm that value, unsent. Empty if the caller holds nothing

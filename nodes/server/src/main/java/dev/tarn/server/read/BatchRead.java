@@ -183,7 +183,7 @@ final class BatchRead {
      */
     ByteBuf answer(long nowMs) {
         View wanted = request.view();
-        ViewRead view = wanted == null ? null : group.prepareView(source(), wanted);
+        ViewRead view = wanted == null ? null : group.prepareView(source(), request.schemas(), wanted);
         int valueBytes = view == null ? (int) Math.min(lookups.locatedBytes(first, end), Limits.REQUEST_BYTES) : 0;
         if (valueBytes > group.lane.maxBytes) {
             throw new Postponed(Lane.LARGE);

@@ -89,8 +89,8 @@ final class ReadGroup {
         }
     }
 
-    ViewRead prepareView(DatasetView dataset, View view) {
-        return new ViewRead(dataset, view, math, excerpts, lookups.count());
+    ViewRead prepareView(DatasetView dataset, int schemaId, View view) {
+        return new ViewRead(dataset, schemaId, view, math, excerpts, lookups.count());
     }
 
     void clear() {

@@ -3,6 +3,7 @@ package dev.tarn.server.read;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tarn.protocol.get.View;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.ViewFunction;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.store.ExcerptReader;
@@ -17,10 +18,10 @@ final class ViewRead {
     private final List<String> fields;
     private int excerptBytes;
 
-    ViewRead(DatasetView dataset, View view, MathChoice math, ExcerptReader excerpts, int keys) {
-        function = view instanceof View.Score
-                ? dataset.codec().view(view, math.get())
-                : dataset.codec().view(view);
+    /** @param schemaId the newest that the caller shows, which may be a held push's */
+    ViewRead(DatasetView dataset, int schemaId, View view, MathChoice math, ExcerptReader excerpts, int keys) {
+        DatasetCodec codec = dataset.codec().showing(schemaId);
+        function = view instanceof View.Score ? codec.view(view, math.get()) : codec.view(view);
         this.excerpts = excerpts;
         fields = switch (view) {
             case View.Score score -> List.of(score.field());
@@ -28,8 +29,7 @@ final class ViewRead {
         };
         // A name may hold any character, and a new schema may give it to another field.
         HashStream64 subject = Hashing.xxh3_64().hashStream();
-        subject.putLong(dataset.dataset().getId())
-                .putInt(dataset.codec().schemas().currentId());
+        subject.putLong(dataset.dataset().getId()).putInt(codec.schemas().currentId());
         // A score and a projection of one field may need different parts of the record.
         subject.putBoolean(view instanceof View.Score);
         fields.forEach(subject::putString);

@@ -17,6 +17,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.records.DatasetCodec;
@@ -67,8 +68,9 @@ public final class ExportCommand extends Subcommand {
     }
 
     private void exportBatch(TarnClient client, String wanted) throws IOException {
-        Dataset dataset = await(client.admin().describe(name));
-        Push push = find(dataset, wanted);
+        Dataset served = await(client.admin().describe(name));
+        Push push = find(served, wanted);
+        Dataset dataset = PushSchemas.preview(served, push.getId());
         try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age(push, push.getAsOfMs()))) {
             new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(push.getAsOfMs());
