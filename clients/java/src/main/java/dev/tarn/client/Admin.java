@@ -8,6 +8,7 @@ import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Definition;
 import dev.tarn.proto.NodeReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
@@ -124,38 +125,10 @@ public final class Admin {
      * exists keeps its settings, and fails with CONFLICT if its key or order differs.
      */
     public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
-        return define(spec, schemas, found -> {}, true);
-    }
-
-    /**
-     * The same, but a dataset that has had these schemas and gone on stays as it is. The check may refuse one that
-     * exists, before anything of it is changed.
-     */
-    public CompletableFuture<Dataset> restoreDataset(DatasetSpec spec, List<String> schemas, Consumer<Dataset> check) {
-        return define(spec, schemas, check, false);
-    }
-
-    private CompletableFuture<Dataset> define(
-            DatasetSpec spec, List<String> schemas, Consumer<Dataset> check, boolean asNewest) {
-        // It may find nothing to do, and then no controller checks what it saw.
-        CompletableFuture<Dataset> defined = control.current(TarnClient.CONNECT_TIMEOUT_MS)
-                .thenCompose(state -> {
-                    Dataset found = state.getDatasetsMap().get(spec.getName());
-                    if (found == null) {
-                        return createDataset(spec, schemas.isEmpty() ? null : schemas.get(0));
-                    }
-                    if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
-                            || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
-                        throw new TarnException(
-                                ErrorCode.CONFLICT,
-                                "A dataset named " + spec.getName() + " exists, with another key or order");
-                    }
-                    check.accept(found);
-                    return CompletableFuture.completedFuture(found);
-                });
+        CompletableFuture<Dataset> defined = findOrCreate(spec, schemas.isEmpty() ? null : schemas.get(0), found -> {});
         for (int i = 0; i < schemas.size(); i++) {
             String schema = schemas.get(i);
-            boolean last = asNewest && i == schemas.size() - 1;
+            boolean last = i == schemas.size() - 1;
             defined = defined.thenCompose(dataset -> {
                 Schemas known = DatasetCodec.of(dataset).schemas();
                 String text = last ? known.asNewest(schema) : schema;
@@ -166,6 +139,48 @@ public final class Admin {
             });
         }
         return defined;
+    }
+
+    /**
+     * Gives a new dataset the saved schemas under their old ids, and one that has data those that it lacks. The check may
+     * refuse one that exists, before anything of it is changed.
+     */
+    public CompletableFuture<Dataset> restoreDataset(Definition saved, Consumer<Dataset> check) {
+        String name = saved.getSpec().getName();
+        CompletableFuture<Dataset> defined = findOrCreate(saved.getSpec(), null, check);
+        for (int i = 0; i < saved.getSchemasCount(); i++) {
+            String schema = saved.getSchemas(i);
+            boolean shown = !saved.getUnshownSchemasList().contains(i + 1);
+            defined = defined.thenCompose(dataset -> {
+                if (dataset.getSchemasList().contains(schema)) {
+                    return CompletableFuture.completedFuture(dataset);
+                }
+                if (States.inFormat(state(), 3) && States.neverLoaded(dataset)) {
+                    return change(
+                            name, Command.newBuilder().setAddSchema(schema).setRestoredAsShown(shown));
+                }
+                return shown ? addSchema(name, schema) : CompletableFuture.completedFuture(dataset);
+            });
+        }
+        return defined;
+    }
+
+    private CompletableFuture<Dataset> findOrCreate(
+            DatasetSpec spec, @Nullable String schema, Consumer<Dataset> check) {
+        // It may find nothing to do, and then no controller checks what it saw.
+        return control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
+            Dataset found = state.getDatasetsMap().get(spec.getName());
+            if (found == null) {
+                return createDataset(spec, schema);
+            }
+            if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
+                    || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT, "A dataset named " + spec.getName() + " exists, with another key or order");
+            }
+            check.accept(found);
+            return CompletableFuture.completedFuture(found);
+        });
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {

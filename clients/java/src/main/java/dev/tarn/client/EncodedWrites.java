@@ -1,12 +1,9 @@
 package dev.tarn.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -14,7 +11,6 @@ import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +33,6 @@ final class EncodedWrites {
 
     private final boolean hasIds;
     private final DatasetCodec codec;
-    private final Map<Integer, Long> fingerprints = new HashMap<>();
 
     EncodedWrites(Dataset dataset, List<Write> writes, UnaryOperator<StreamRecord> packer) {
         Limits.check("The number of writes in a request", writes.size(), Limits.KEYS_PER_REQUEST);
@@ -142,8 +137,7 @@ final class EncodedWrites {
     }
 
     private StreamRecord withFingerprint(StreamRecord record, int schemaId) {
-        long fingerprint = fingerprints.computeIfAbsent(
-                schemaId, id -> KeyHash.of(dataset.getSchemas(id - 1).getBytes(UTF_8)));
+        long fingerprint = codec.schemas().fingerprint(schemaId);
         return record.toBuilder().setSchemaFingerprint(fingerprint).build();
     }
 }

@@ -37,6 +37,11 @@ public final class PartitionScan {
         void startOver();
 
         void add(RowPage page);
+
+        /** Whether it wants all that the version has of each key, rather than the rows that reads show. */
+        default boolean isBackup() {
+            return false;
+        }
     }
 
     private record Source(Server server, RowPage standing) {}
@@ -145,7 +150,10 @@ public final class PartitionScan {
     }
 
     private boolean readAll(Server server, long minPosition, Pages pages) {
-        ScanRows.Builder call = probe.toBuilder().setScanId(ids.getAsLong()).setMinPosition(minPosition);
+        ScanRows.Builder call = probe.toBuilder()
+                .setScanId(ids.getAsLong())
+                .setMinPosition(minPosition)
+                .setBackup(pages.isBackup());
         RowPage page;
         do {
             try {

@@ -1,6 +1,7 @@
 package dev.tarn.push;
 
 import dev.tarn.log.Log;
+import dev.tarn.log.Topic;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends blocks for any number of tasks, and keeps the bytes that the log has not confirmed within a window. */
 final class BlockSender {
     private final Log log;
-    private final PushTarget target;
+    private final Topic topic;
     private final long windowBytes;
     private final Queue<Send> waiting = new ArrayDeque<>();
     private long bytesInFlight;
@@ -21,9 +22,9 @@ final class BlockSender {
     /** The block has entered the window once {@code admitted} completes. {@code saved} gives its offset. */
     record Send(int partition, byte[] block, CompletableFuture<Void> admitted, CompletableFuture<Long> saved) {}
 
-    BlockSender(Log log, PushTarget target, long windowBytes) {
+    BlockSender(Log log, Topic topic, long windowBytes) {
         this.log = log;
-        this.target = target;
+        this.topic = topic;
         this.windowBytes = windowBytes;
     }
 
@@ -61,9 +62,8 @@ final class BlockSender {
 
     private void append(Send send) {
         TarnException reason = stopped;
-        CompletableFuture<Long> appended = reason == null
-                ? log.append(target.topic(), send.partition, send.block)
-                : CompletableFuture.failedFuture(reason);
+        CompletableFuture<Long> appended =
+                reason == null ? log.append(topic, send.partition, send.block) : CompletableFuture.failedFuture(reason);
         appended.whenComplete((offset, failure) -> {
             if (failure == null) {
                 send.saved.complete(offset);

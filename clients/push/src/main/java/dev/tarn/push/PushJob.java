@@ -2,10 +2,13 @@ package dev.tarn.push;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
+import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Delta;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.SealPush;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One push, from the side of the process that runs it: {@link #begin}, a {@link TaskWriter} for each task, and then
- * {@link #commit} or {@link #abort}. No method but {@link #compress} and {@link #checkKeyCount} blocks, and any thread may call.
+ * {@link #commit} or {@link #abort}. No method but {@link #compress}, {@link #restore} and {@link #checkKeyCount} blocks, and any thread may call.
  *
  * <p>Until it is sealed or aborted, the job shows the controllers that it is alive. If its process dies they abort it.
  */
@@ -47,6 +50,7 @@ public final class PushJob {
     private final Admin admin;
     private final Dataset dataset;
     private final BlockSender sender;
+    private final RestoredWriter restored;
     private volatile PushTarget target;
     private volatile boolean writing = true;
     private volatile @Nullable PushColumns columns;
@@ -56,7 +60,9 @@ public final class PushJob {
         this.dataset = dataset;
         this.target = new PushTarget(dataset.getId(), pushId, KeyPlacement.of(dataset.getSpec()), null);
         long windowBytes = Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / 16);
-        this.sender = new BlockSender(client.log(), target, windowBytes);
+        this.sender = new BlockSender(client.log(), target.topic(), windowBytes);
+        this.restored = new RestoredWriter(
+                new BlockSender(client.log(), Topic.stream(dataset.getId()), windowBytes), dataset, pushId);
     }
 
     /**
@@ -122,6 +128,16 @@ public final class PushJob {
         return new TaskWriter(sender, target, admin.newId(), bufferBytes);
     }
 
+    /**
+     * Adds what a backup has of a key beyond its pushed row, and waits while the log is behind. One thread may call, with
+     * a key's pieces in order.
+     */
+    public void restore(ByteString key, Delta piece) {
+        States.requireFormat(admin.state(), 3, "Restoring a backup's streamed writes");
+        States.requireNotStreamed(States.requireDataset(admin.state(), name(), target.datasetId()));
+        TarnClient.await(restored.add(key, piece));
+    }
+
     /** {@link #seal} and then {@link #awaitDone}. */
     public CompletableFuture<PushResult> commit(Collection<TaskResult> results, Option... options) {
         return seal(results, options).thenCompose(unused -> awaitDone());
@@ -171,7 +187,9 @@ public final class PushJob {
                 .build();
         CompletableFuture<Void> counted =
                 seal.getConfirmed() ? CompletableFuture.completedFuture(null) : checkStreamedKeys(seal.getManifest());
-        return counted.thenCompose(unused -> admin.sealPush(name(), seal))
+        return counted.thenCompose(unused -> restored.finish())
+                .thenCompose(ends -> admin.sealPush(
+                        name(), seal.toBuilder().addAllMinPosition(ends).build()))
                 .handle((updated, failure) -> failure == null
                         ? CompletableFuture.<Void>completedFuture(null)
                         : abortUnlessSealed(TarnException.from(failure)))

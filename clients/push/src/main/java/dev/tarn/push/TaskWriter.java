@@ -62,7 +62,7 @@ public final class TaskWriter {
 
     /** The same, for keys that fall in only so many of the partitions, which leaves it room for larger blocks. */
     public TaskWriter(Log log, PushTarget target, long attempt, long memoryBytes, int partitions) {
-        this(new BlockSender(log, target, memoryBytes / 2), target, attempt, memoryBytes / 2, partitions);
+        this(new BlockSender(log, target.topic(), memoryBytes / 2), target, attempt, memoryBytes / 2, partitions);
     }
 
     TaskWriter(BlockSender sender, PushTarget target, long attempt, long bufferBytes) {

@@ -39,6 +39,11 @@ final class Amounts {
         return isWhole(field) ? total.setWhole(toLong(amount)) : total.setReal(toDouble(amount));
     }
 
+    /** The one amount that is nearest to a total. */
+    static byte[] of(FieldTotal total) {
+        return Longs.toByteArray(total.hasWhole() ? total.getWhole() : Double.doubleToLongBits(total.getReal()));
+    }
+
     static boolean isWhole(Schema.Field field) {
         Kind kind = Kind.of(Types.nonNull(field.schema()));
         if (!kind.isNumber() || kind == Kind.DECIMAL) {

@@ -1,10 +1,12 @@
 package dev.tarn.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.TarnException;
 import java.util.Collection;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class Schemas {
 
     private final boolean newestOnly;
     private final PerSchema<Parsed> parsed;
+    private final PerSchema<Long> fingerprints;
     /** Why a schema can't be used, once that has been found. Threads that race find the same. */
     private final @Nullable String[] faults;
 
@@ -60,6 +63,8 @@ public final class Schemas {
         this.unshown = Set.copyOf(unshown);
         this.newestOnly = newestOnly;
         parsed = new PerSchema<>(texts.size(), this::load);
+        fingerprints =
+                new PerSchema<>(texts.size(), id -> KeyHash.of(texts.get(id - 1).getBytes(UTF_8)));
         faults = new String[texts.size()];
         firstNames = new PerSchema<>(texts.size(), id -> new ConcurrentHashMap<>());
         resolutions = new PerSchema<>(
@@ -101,6 +106,11 @@ public final class Schemas {
     /** Without the key columns. */
     public Schema value(int id) {
         return parsed.get(id).value;
+    }
+
+    /** What a write gives beside the schema's id, to show that it knew the schema. */
+    public long fingerprint(int id) {
+        return fingerprints.get(id);
     }
 
     public Schema newestRow() {

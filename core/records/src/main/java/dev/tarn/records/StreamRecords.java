@@ -1,6 +1,11 @@
 package dev.tarn.records;
 
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.Restored;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.StreamRecordOrBuilder;
 import dev.tarn.protocol.Limits;
@@ -22,7 +27,7 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
-        if (record.getIfPresent()) {
+        if (record.getIfPresent() || record.hasRestored()) {
             return 3;
         }
         boolean merges = record.hasAdd() || record.hasAppend() || record.hasEventMs() || record.hasOrder();
@@ -34,6 +39,9 @@ public final class StreamRecords {
         if (codec.isBytes() || record.hasDelete()) {
             return OptionalInt.empty();
         }
+        if (record.hasRestored()) {
+            return RestoredDeltas.highestSchemaId(record.getRestored().getDelta(), codec);
+        }
         int headAt = record.getPacked()
                 ? Math.min(PackedValues.HEAD_AT, record.getPut().size())
                 : 0;
@@ -41,6 +49,19 @@ public final class StreamRecords {
                 record.hasPut()
                         ? ValueCodec.schemaId(record.getPut().substring(headAt).asReadOnlyByteBuffer())
                         : fields(record).getSchemaId());
+    }
+
+    /** The record for a piece of what a backup has of a key. Throws if replicas would skip it. */
+    public static StreamRecord restoring(ByteString key, Delta piece, long pushId, Dataset dataset) {
+        StreamRecord.Builder record = StreamRecord.newBuilder()
+                .setKey(key)
+                .setRestored(Restored.newBuilder().setPushId(pushId).setDelta(piece))
+                .setExpiry(ExpiryLimit.getDefaultInstance());
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        validate(record.build(), codec, Origin.SAVED);
+        schemaId(record.build(), codec)
+                .ifPresent(id -> record.setSchemaFingerprint(codec.schemas().fingerprint(id)));
+        return record.setFormat(formatOf(record)).build();
     }
 
     /** A put's value. Throws if it is packed wrongly. */
@@ -86,6 +107,7 @@ public final class StreamRecords {
                 Limits.check("The number of items that an append keeps", record.getKeepLast(), Limits.KEEP_LAST);
                 codec.updates().validateItems(record.getAppend());
             }
+            case RESTORED -> RestoredDeltas.validate(record.getRestored().getDelta(), codec);
             case DELETE, HEARTBEAT, CHANGE_NOT_SET -> {}
         }
     }

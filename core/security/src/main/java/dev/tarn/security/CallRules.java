@@ -44,6 +44,9 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
         if (command.getBeginPush().hasCheckpointOf()) {
             caller.requireNode();
         }
+        if (command.hasRestoredAsShown()) {
+            caller.require(Right.ADMIN, command.getDataset());
+        }
         switch (command.getActionCase()) {
             case ADD_SCHEMA,
                     OPEN_STREAM,

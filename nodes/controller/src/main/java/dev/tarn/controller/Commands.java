@@ -164,6 +164,10 @@ final class Commands {
                 .setSchemasChecked(dataset.getSchemasCount())
                 .build();
         rehearse(command);
+        if (asked.hasRestoredAsShown()) {
+            States.requireFormat(log.state(), 3, "Restoring a history of schemas");
+            return CompletableFuture.completedFuture(command);
+        }
         if (dataset.getSchemasList().contains(command.getAddSchema())) {
             return CompletableFuture.completedFuture(command);
         }

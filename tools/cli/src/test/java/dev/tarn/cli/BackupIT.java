@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
-import dev.tarn.known.KnownBug;
 import dev.tarn.local.LocalNode;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
+import dev.tarn.records.Json;
 import dev.tarn.testing.CommandResult;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -72,23 +74,74 @@ class BackupIT {
     }
 
     @Test
-    @KnownBug(value = "S15", failsWith = "the restored row")
-    void aBackupKeepsARemovedField() throws IOException {
-        String both = schema(ID, A, "{'name':'b','type':['null','long'],'default':null}");
-        create("removed", both);
-        write("removed", RecordWrite.put("k", Map.of("a", 1, "b", 2)));
-        cluster.tarn("dataset", "schema", "removed", file("one.avsc", schema(ID, A)));
-        cluster.tarn("dataset", "save", path("datasets.txt"), "removed");
-        cluster.tarn("export", "removed", path("removed.avro"), "--confirm");
-        cluster.tarn("dataset", "delete", "removed", "--confirm");
+    void aBackupKeepsRemovedFieldsUnfinishedKeysAndGrownRows() throws IOException {
+        String both = schema(ID, A, B, ITEMS, "{'name':'gone','type':['null','long'],'default':null}");
+        create("whole", both);
+        cluster.tarn("push", "whole", file("night.jsonl", "{'id':'pushed','a':1,'b':2,'items':[],'gone':3}"));
+        write("whole", RecordWrite.set("unfinished", Map.of("a", 1)));
+        write("whole", RecordWrite.set("grown", Map.of("a", 1, "b", 2)));
+        for (int i = 0; i < 3; i++) {
+            write("whole", RecordWrite.append("grown", Map.of("items", List.of(("" + i).repeat(6 << 20))), 9));
+        }
+        cluster.tarn("dataset", "schema", "whole", file("next.avsc", schema(ID, A, B, ITEMS)));
 
-        cluster.tarn("dataset", "restore", path("datasets.txt"));
-        cluster.tarn("push", "removed", path("removed.avro"));
-        cluster.tarn("dataset", "schema", "removed", file("both.avsc", both));
+        backUpAndRestore("whole");
 
-        assertThat(cluster.tarn("get", "removed", "k").at("/values/0").toString())
-                .as("the restored row")
-                .isEqualTo("{\"a\":1,\"b\":2}");
+        cluster.tarn("dataset", "schema", "whole", file("both.avsc", both));
+        write("whole", RecordWrite.set("unfinished", Map.of("b", 2)));
+        Map<String, JsonNode> rows = rows("whole");
+        assertThat(rows).containsOnlyKeys("pushed", "unfinished", "grown");
+        assertThat(rows.get("pushed").get("gone").asInt()).isEqualTo(3);
+        assertThat(rows.get("unfinished").toString()).contains("\"a\":1,\"b\":2");
+        assertThat(rows.get("grown").get("items"))
+                .extracting(
+                        item -> item.asText().charAt(0) + "x" + item.asText().length())
+                .containsExactly("0x6291456", "1x6291456", "2x6291456");
+        assertThat(cluster.tarn("explain", "whole", "unfinished").findValuesAsText("kind"))
+                .containsExactly("restored", "set");
+        assertThat(cluster.run("push", "whole", path("whole.backup"), "--as-of", "now")
+                        .stderr())
+                .contains("has taken others");
+    }
+
+    @Test
+    void aBackupKeepsOrderedDeletesAndWhichValuesExpire() throws IOException {
+        create("timed", schema(ID, A, B), "--order-by", "a", "--ttl", "20s");
+        cluster.tarn("push", "timed", file("night.jsonl", "{'id':'pushed','a':1,'b':1}\n{'id':'set','a':1,'b':1}"));
+        cluster.tarn("write", "timed", file("gone.jsonl", "{'id':'deleted','a':10}"), "--delete");
+        write("timed", RecordWrite.set("set", Map.of("a", 2, "b", 2)));
+        write("timed", RecordWrite.put("put", Map.of("a", 2, "b", 2)));
+
+        backUpAndRestore("timed");
+
+        await().atMost(Duration.ofMinutes(2)).until(() -> !rows("timed").containsKey("put"));
+        write("timed", RecordWrite.put("deleted", Map.of("a", 5, "b", 5)));
+        Map<String, JsonNode> rows = rows("timed");
+        assertThat(rows).containsOnlyKeys("pushed", "set");
+        assertThat(rows.get("set").get("b").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored() throws Exception {
+        create("short", schema(ID, A, B));
+        write("short", RecordWrite.add("k", Map.of("a", 5)));
+        cluster.tarn("export", "short", path("short.backup"));
+        byte[] whole = Files.readAllBytes(dir.resolve("short.backup"));
+        Files.write(dir.resolve("half.backup"), Arrays.copyOf(whole, whole.length - 20));
+        create("unlike", schema(ID, A));
+        assertThat(cluster.run("push", "unlike", path("short.backup")).stderr()).contains("another history of schemas");
+        assertThat(cluster.run("write", "unlike", path("short.backup")).stderr())
+                .contains("it is a backup");
+        create("like", schema(ID, A, B));
+        assertThat(cluster.run("push", "like", path("half.backup")).stderr()).contains("cut short");
+
+        Process push = cluster.command("push", "like", "-")
+                .redirectInput(dir.resolve("short.backup").toFile())
+                .start();
+
+        assertThat(push.waitFor()).isZero();
+        write("like", RecordWrite.set("k", Map.of("b", 1)));
+        assertThat(rows("like").get("k").get("a").asInt()).isEqualTo(5);
     }
 
     @Test
@@ -174,7 +227,7 @@ class BackupIT {
         assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
         assertThat(result.stderr()).contains("other is not restored", "ttl_ms");
         assertThat(TarnClient.await(client.admin().describe("old")).getSchemasList())
-                .endsWith(visits);
+                .containsExactly(views, renamed, visits);
     }
 
     @Test
@@ -217,6 +270,21 @@ class BackupIT {
         assertThat(saved.get().exitCode()).as(saved.get().toString()).isEqualTo(1);
         assertThat(saved.get().stderr()).contains("1 of 3 regions");
         assertThat(dir.resolve("alone.txt")).content().contains("alone");
+    }
+
+    private void backUpAndRestore(String name) {
+        String backup = path(name + ".backup");
+        cluster.tarn("export", name, backup);
+        cluster.tarn("dataset", "delete", name, "--confirm");
+        cluster.tarn("dataset", "restore", backup);
+        cluster.tarn("push", name, backup);
+    }
+
+    private Map<String, JsonNode> rows(String name) throws IOException {
+        List<JsonNode> rows = Exports.rows(cluster, name).stream()
+                .map(line -> Json.parse(line.replace('\'', '"')))
+                .toList();
+        return Maps.uniqueIndex(rows, row -> row.get("id").asText());
     }
 
     /** Stopped once it has begun its file, in a folder that was empty. */

@@ -47,6 +47,9 @@ final class AvroRows implements ChunkReader<GenericRecord> {
     static Schema schema(Path path) throws IOException {
         try (AvroRows reader = new AvroRows(path.toString(), path)) {
             Schema schema = reader.file.getSchema();
+            if (reader.file.getMeta(BackupFile.KEY) != null) {
+                throw new TarnException(ErrorCode.INVALID, "it is a backup. Only `tarn push` takes one, and by itself");
+            }
             if (schema.getType() != Schema.Type.RECORD) {
                 throw new TarnException(ErrorCode.INVALID, "it holds " + schema + " values, not records");
             }

@@ -102,6 +102,13 @@ public final class InputFiles implements AutoCloseable {
                 .max(Comparator.comparingLong(Exported::getAsOfMs));
     }
 
+    /** The one file that is open, if that is a backup. */
+    public Optional<BackupFile> backup() {
+        return files.size() == 1 && files.getFirst().format() == Format.AVRO
+                ? BackupFile.of(files.getFirst())
+                : Optional.empty();
+    }
+
     /** Refuses numbered files of which one is missing, or cut short. */
     public void requireAllShards() {
         Shards.requireAll(found);

@@ -187,8 +187,14 @@ final class PushRules {
         if (seal.getManifest().getPartitionsCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
         }
-        if (seal.getMinPositionCount() != (push.hasCheckpointOf() ? push.getCutCount() : 0)) {
+        boolean restores = States.inFormat(state, 3) && !push.hasCheckpointOf() && seal.getMinPositionCount() > 0;
+        if (seal.getMinPositionCount() != (push.hasCheckpointOf() || restores ? push.getCutCount() : 0)) {
             throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
+        }
+        if (restores) {
+            // What it has restored would lie over such writes, though it is older.
+            States.requireNotStreamed(dataset);
+            dataset.setStreamed(true);
         }
         if (!seal.getConfirmed()) {
             checkKeyCount(dataset, States.keys(seal.getManifest()));

@@ -47,6 +47,10 @@ public final class PushSchemas {
     }
 
     static void add(Dataset.Builder dataset, Command command) {
+        if (command.hasRestoredAsShown()) {
+            restore(dataset, command);
+            return;
+        }
         int before = dataset.getSchemasCount();
         int shown = newestShown(dataset);
         int over = command.hasExtendsShown() ? command.getExtendsShown() : shown;
@@ -75,6 +79,20 @@ public final class PushSchemas {
             dataset.addUnshownSchemas(id);
         }
         PushRules.replace(dataset, push.toBuilder().addSchemas(id).setSchemasOver(over));
+    }
+
+    /** A backup's values name their schemas by id, so the history must come back as it was. */
+    private static void restore(Dataset.Builder dataset, Command command) {
+        if (dataset.getSchemasList().contains(command.getAddSchema())) {
+            return;
+        }
+        if (!States.neverLoaded(dataset)) {
+            throw Rejections.conflict("The dataset was written to while its schemas were restored; try again");
+        }
+        DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
+        if (!command.getRestoredAsShown() && dataset.getSchemasCount() > 1) {
+            dataset.addUnshownSchemas(dataset.getSchemasCount());
+        }
     }
 
     private static RuntimeException changedMeanwhile() {

@@ -5,6 +5,7 @@ import dev.tarn.proto.ClusterStateOrBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Definition;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Placement;
@@ -329,5 +330,29 @@ public final class States {
         return push(dataset, version.getPushId())
                 .filter(push -> !push.hasOver() || push.getOver() != 0)
                 .isPresent();
+    }
+
+    /** Whether it has no data, and none on its way. */
+    public static boolean neverLoaded(DatasetOrBuilder dataset) {
+        return !dataset.getStreamed() && neededPushes(dataset).isEmpty();
+    }
+
+    /** For a backup that has more than rows. */
+    public static void requireNotStreamed(DatasetOrBuilder dataset) {
+        if (dataset.getStreamed()) {
+            throw Rejections.conflict("The backup has streamed writes, and "
+                    + dataset.getSpec().getName() + " has taken others. Restore it into a new dataset, and start"
+                    + " the writers afterward");
+        }
+    }
+
+    /** What it takes to create the dataset again. */
+    public static Definition definition(Dataset dataset) {
+        return Definition.newBuilder()
+                .setSpec(dataset.getSpec())
+                .addAllSchemas(dataset.getSchemasList())
+                .addAllUnshownSchemas(dataset.getUnshownSchemasList())
+                .setQuota(dataset.getQuota())
+                .build();
     }
 }

@@ -52,6 +52,14 @@ final class DeltaBuilder {
     /** False, with nothing changed, if the write is older than the row, or needs one and finds none. */
     boolean apply(StoredWrite stored) {
         Delta write = stored.getDelta();
+        if (stored.hasRestoredBy()) {
+            head = head.toBuilder()
+                    .mergeFrom(write.toBuilder().clearChanges().build())
+                    .setOffset(write.getOffset())
+                    .build();
+            write.getChangesList().forEach(this::apply);
+            return true;
+        }
         boolean expired = head.hasExpiresAtMs() && Deltas.hasExpired(head, StoredWrites.clock(stored));
         Delta row = expired ? Deltas.expired(head) : head;
         OptionalLong order = row.hasOrder()

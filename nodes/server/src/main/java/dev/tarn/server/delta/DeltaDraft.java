@@ -77,6 +77,9 @@ final class DeltaDraft {
         if (write.hasEventMs() && write.getEventMs() < layers.beneath().eventsFromMs()) {
             return;
         }
+        if (write.hasRestoredBy() && write.getRestoredBy() != layers.beneath().pushId()) {
+            return;
+        }
         ByteString key = ByteString.copyFrom(entry.key());
         long lastPut = layers.stream().offsetOf(entry.key());
         DeltaBuilder delta = changed.get(key);

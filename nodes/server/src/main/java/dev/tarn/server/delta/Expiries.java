@@ -1,6 +1,7 @@
 package dev.tarn.server.delta;
 
 import dev.tarn.proto.Delta;
+import dev.tarn.proto.StoredWrite;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.store.LogClock;
 import dev.tarn.store.StoredWrites;
@@ -26,7 +27,7 @@ public final class Expiries {
     private record Due(byte[] key, Delta delta) {}
 
     private final Queue<Due> next = new ArrayDeque<>();
-    /** Stamped by a clock that has since gone back. They would hold up the later writes, which expire first. */
+    /** Stamped by a clock that has since gone back, or restored in no order. They would hold up the later writes, which expire first. */
     private final Queue<Due> postdated =
             new PriorityQueue<>(Comparator.comparingLong(due -> due.delta.getExpiresAtMs()));
 
@@ -78,14 +79,16 @@ public final class Expiries {
     }
 
     private void add(StreamEntry entry) {
-        Delta delta = entry.kind() == Kind.UPDATE ? StoredWrites.write(entry).getDelta() : StoredWrites.delta(entry);
+        StoredWrite update = entry.kind() == Kind.UPDATE ? StoredWrites.write(entry) : null;
+        Delta delta = update != null ? update.getDelta() : StoredWrites.delta(entry);
         if (delta.hasExpiresAtMs()) {
-            next.add(new Due(
-                    entry.key(),
-                    Delta.newBuilder()
-                            .setOffset(entry.offset())
-                            .setExpiresAtMs(delta.getExpiresAtMs())
-                            .build()));
+            (update != null && update.hasRestoredBy() ? postdated : next)
+                    .add(new Due(
+                            entry.key(),
+                            Delta.newBuilder()
+                                    .setOffset(entry.offset())
+                                    .setExpiresAtMs(delta.getExpiresAtMs())
+                                    .build()));
         }
     }
 }

@@ -23,18 +23,24 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param base null for a version without a push
      * @param eventsFromMs an add or an append of an earlier event is in the base already
      * @param copiedBelow the base may have copies of the writes below this offset, as a checkpoint of format 1 has
+     * @param pushId the base's, or 0
      */
     public record Beneath(
-            @Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs, long copiedBelow) {
+            @Nullable Base base,
+            @Nullable Checkpoint checkpoint,
+            long cut,
+            long eventsFromMs,
+            long copiedBelow,
+            long pushId) {
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
-            this(base, checkpoint, cut, eventsFromMs, 0);
+            this(base, checkpoint, cut, eventsFromMs, 0, 0);
         }
 
         /** For a push that lies over no other. */
         public static Beneath of(Push push, int partition, Base base, long cut) {
             long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
             long copiedBelow = push.hasCheckpointOf() ? States.minPosition(push).get(partition) : 0;
-            return new Beneath(base, null, cut, eventsFromMs, copiedBelow);
+            return new Beneath(base, null, cut, eventsFromMs, copiedBelow, push.getId());
         }
 
         public static Beneath of(@Nullable Base base, long cut) {

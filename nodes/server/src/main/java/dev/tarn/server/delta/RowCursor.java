@@ -74,14 +74,27 @@ public final class RowCursor implements AutoCloseable {
 
     /** Null at the end. It can go on after it has thrown {@link Oversized}. */
     public @Nullable Row next() {
-        while (!next.isEmpty() || fetch()) {
-            StreamEntry entry = next.poll();
-            Row row = entry == null ? null : row(entry);
+        for (StreamEntry entry = nextEntry(); entry != null; entry = nextEntry()) {
+            Row row = row(entry);
             if (row != null) {
                 return row;
             }
         }
         return null;
+    }
+
+    /** In place of {@link #next}: all that the version has of each key, for a backup. */
+    public KeptKeys keptKeys() {
+        return new KeptKeys(snapshot, reader, codec, this::nextEntry);
+    }
+
+    private @Nullable StreamEntry nextEntry() {
+        while (next.isEmpty()) {
+            if (!fetch()) {
+                return null;
+            }
+        }
+        return next.remove();
     }
 
     /** The number of keys that it has passed whose updates still lack a required field. */

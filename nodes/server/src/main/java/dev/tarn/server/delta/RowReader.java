@@ -118,7 +118,7 @@ public final class RowReader {
         return Resolved.of(FieldChanges.apply(row, delta, part -> load(key, part), codec), position);
     }
 
-    private static long size(Delta delta) {
+    static long size(Delta delta) {
         return Deltas.parts(delta).stream().mapToLong(Part::getSize).sum();
     }
 
@@ -204,7 +204,7 @@ public final class RowReader {
         return checkpoint != null && lookup.inBase(layers.stream(), checkpoint.rows(), key) != null;
     }
 
-    private byte @Nullable [] inBase(byte[] key) {
+    byte @Nullable [] inBase(byte[] key) {
         Base base = layers.beneath().base();
         byte[] stored = base == null ? null : lookup.inBase(layers.stream(), base, key);
         return stored == null ? null : layers.beneath().decode(stored);

@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.Restored;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.batch.PackedValues;
@@ -17,6 +19,7 @@ import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.LogClock;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
+import java.nio.ByteBuffer;
 import java.util.TreeMap;
 
 /**
@@ -43,7 +46,13 @@ public final class WriteEncoder {
         long expiresAtMs = LongMath.saturatedAdd(clock.latestMs(), ttlMs);
         ByteString key = record.getKey();
         boolean ordered = !orderBy.isEmpty();
-        if (ordered || !(record.hasPut() || record.hasDelete())) {
+        if (record.hasRestored()) {
+            chunk.add(
+                    key,
+                    offset,
+                    Kind.UPDATE,
+                    restoring(record.getRestored(), offset).toByteString());
+        } else if (ordered || !(record.hasPut() || record.hasDelete())) {
             StoredWrite.Builder write = StoredWrite.newBuilder()
                     .setMerges(record.hasAdd() || record.hasAppend())
                     .setIfPresent(record.getIfPresent());
@@ -86,8 +95,31 @@ public final class WriteEncoder {
             case SET -> StoredWrites.setting(record.getSet(), name -> column(record.getSet(), name));
             case ADD -> adding(record.getAdd());
             case APPEND -> appending(record.getAppend(), record.getKeepLast());
-            case HEARTBEAT, CHANGE_NOT_SET -> throw new IllegalArgumentException("Not a write");
+            case RESTORED, HEARTBEAT, CHANGE_NOT_SET -> throw new IllegalArgumentException("Not a write");
         };
+    }
+
+    /** It has no clock, so that the key can't expire between its pieces. What a schema tells isn't taken on trust. */
+    private StoredWrite restoring(Restored restored, long offset) {
+        Delta.Builder delta = restored.getDelta().toBuilder().setOffset(offset);
+        for (FieldChange.Builder change : delta.getChangesBuilderList()) {
+            if (change.getTotalsCount() > 0) {
+                FieldTotal total = change.getTotals(0);
+                change.setColumn(codec.updates().column(total.getSchemaId(), total.getName()));
+                continue;
+            }
+            FieldValue value = change.hasSet() ? change.getSet() : change.getItems(0);
+            change.setColumn(codec.updates().column(value.getSchemaId(), value.getName()));
+            if (!change.hasSet()) {
+                ByteBuffer items = value.getValue().getInline().asReadOnlyByteBuffer();
+                change.getItemsBuilder(0)
+                        .setCount(codec.updates().count(new FieldPart(value.getSchemaId(), value.getName(), items)));
+            }
+        }
+        return StoredWrite.newBuilder()
+                .setRestoredBy(restored.getPushId())
+                .setDelta(delta)
+                .build();
     }
 
     private Delta.Builder adding(FieldUpdates amounts) {

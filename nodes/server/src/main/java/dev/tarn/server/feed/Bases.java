@@ -107,7 +107,8 @@ final class Bases {
         long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         Checkpoint checkpoint = new Checkpoint(base, push.getId());
         return beneath(push.getOver(), cut)
-                .map(pushed -> new Beneath(pushed.base(), checkpoint, cut, eventsFromMs, pushed.copiedBelow()));
+                .map(pushed -> new Beneath(
+                        pushed.base(), checkpoint, cut, eventsFromMs, pushed.copiedBelow(), pushed.pushId()));
     }
 
     /** The kept versions whose bases are whole here, and whose deltas are ready. */

@@ -1,14 +1,11 @@
 package dev.tarn.server.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Formats;
-import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
@@ -27,16 +24,12 @@ final class RecordScreen {
     private final DatasetCodec codec;
     private final KeyPlacement placement;
     private final int partition;
-    private final long[] fingerprints;
 
     RecordScreen(Dataset dataset, int partition) {
         this.dataset = dataset;
         this.partition = partition;
         placement = KeyPlacement.of(dataset.getSpec());
         codec = DatasetCodec.of(dataset);
-        fingerprints = dataset.getSchemasList().stream()
-                .mapToLong(schema -> KeyHash.of(schema.getBytes(UTF_8)))
-                .toArray();
     }
 
     Dataset dataset() {
@@ -64,13 +57,13 @@ final class RecordScreen {
         OptionalInt named = StreamRecords.schemaId(record, codec);
         if (named.isPresent()) {
             int schema = named.getAsInt();
-            if (schema > fingerprints.length && !schemasCurrent) {
+            if (schema > dataset.getSchemasCount() && !schemasCurrent) {
                 return Optional.empty();
             }
             require(
                     schema >= 1
-                            && schema <= fingerprints.length
-                            && fingerprints[schema - 1] == record.getSchemaFingerprint(),
+                            && schema <= dataset.getSchemasCount()
+                            && codec.schemas().fingerprint(schema) == record.getSchemaFingerprint(),
                     "names a schema that the dataset doesn't have");
         }
         StreamRecords.validate(record, codec, Origin.SAVED);

@@ -3,12 +3,14 @@ package dev.tarn.server.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.server.delta.KeptKeys;
 import dev.tarn.server.delta.KeyOrigins;
 import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.replica.HeldVersion;
@@ -119,6 +121,7 @@ final class RowScans {
         private final Activity activity;
         private RowPage begun = RowPage.getDefaultInstance();
         private volatile @Nullable RowCursor rows;
+        private volatile @Nullable KeptKeys kept;
         private Loop.Timer idle = () -> {};
         private long nextPage;
 
@@ -154,19 +157,41 @@ final class RowScans {
                             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
                         }
                         begun = standing(replica).build();
-                        return snapshot(replica, call.getVersion()).thenApply(snapshot -> rows = snapshot);
+                        return snapshot(replica, call.getVersion()).thenApply(snapshot -> {
+                            kept = call.getBackup() ? snapshot.keptKeys() : null;
+                            rows = snapshot;
+                            return snapshot;
+                        });
                     });
         }
 
         private CompletableFuture<RowPage> page(RowCursor cursor) {
             RowPage.Builder page =
                     begun.toBuilder().setSchemas(replica.dataset().getSchemasCount());
+            KeptKeys keys = kept;
             return outbound.run(
                     Budget.Use.REBUILD,
                     id.datasetId(),
                     PATIENCE_MS,
-                    () -> replica.jobs().use(activity, resources.slowWork(), () -> fill(page, cursor)),
+                    () -> replica.jobs()
+                            .use(
+                                    activity,
+                                    resources.slowWork(),
+                                    () -> keys == null ? fill(page, cursor) : fill(page, keys)),
                     RowPage::getSerializedSize);
+        }
+
+        private static RowPage fill(RowPage.Builder page, KeptKeys keys) {
+            for (long bytes = 0; bytes < PAGE_BYTES && !page.getLast(); ) {
+                KeptKey key = keys.next();
+                if (key == null) {
+                    page.setLast(true);
+                } else {
+                    page.addKept(key);
+                    bytes += key.getSerializedSize() + ROW_OVERHEAD_BYTES;
+                }
+            }
+            return page.setBackup(true).build();
         }
 
         private static RowPage fill(RowPage.Builder page, RowCursor cursor) {

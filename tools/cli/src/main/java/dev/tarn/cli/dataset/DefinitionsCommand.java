@@ -8,13 +8,15 @@ import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.StateAge;
 import dev.tarn.client.Admin;
+import dev.tarn.input.BackupFile;
+import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Definition;
 import dev.tarn.proto.Definitions;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
-import dev.tarn.records.DatasetCodec;
+import dev.tarn.protocol.control.States;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +24,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -67,7 +68,7 @@ abstract class DefinitionsCommand extends AdminCommand {
         protected void run(Admin admin) throws IOException {
             StateAge age = StateAge.ask(admin, cluster());
             List<Definition> saved = chosen(new TreeMap<>(admin.state().getDatasetsMap())
-                    .values().stream().map(Save::definition).toList());
+                    .values().stream().map(States::definition).toList());
             Definitions all = Definitions.newBuilder()
                     .setFormat(FORMAT)
                     .addAllDatasets(saved)
@@ -84,20 +85,11 @@ abstract class DefinitionsCommand extends AdminCommand {
                 markFailed();
             }
         }
-
-        private static Definition definition(Dataset dataset) {
-            return Definition.newBuilder()
-                    .setSpec(dataset.getSpec())
-                    .addAllSchemas(IntStream.range(0, dataset.getSchemasCount())
-                            .filter(index -> !dataset.getUnshownSchemasList().contains(index + 1))
-                            .mapToObj(dataset::getSchemas)
-                            .toList())
-                    .setQuota(dataset.getQuota())
-                    .build();
-        }
     }
 
-    @Command(name = "restore", description = "Create the datasets that a saved file defines, without rows.")
+    @Command(
+            name = "restore",
+            description = "Create the datasets that a saved file or a .backup defines, without rows.")
     static final class Restore extends DefinitionsCommand {
         @Override
         protected void run(Admin admin) throws IOException {
@@ -122,8 +114,8 @@ abstract class DefinitionsCommand extends AdminCommand {
 
         private static void restore(Admin admin, Definition definition) {
             DatasetSpec spec = definition.getSpec();
-            Dataset dataset = await(admin.restoreDataset(
-                    spec, acceptedHistory(definition), found -> requireSameSettings(found.getSpec(), spec)));
+            Dataset dataset =
+                    await(admin.restoreDataset(definition, found -> requireSameSettings(found.getSpec(), spec)));
             if (!dataset.getQuota().equals(definition.getQuota())) {
                 await(admin.setQuota(spec.getName(), definition.getQuota()));
             }
@@ -142,24 +134,17 @@ abstract class DefinitionsCommand extends AdminCommand {
             }
         }
 
-        /**
-         * Release 0.1.0 had looser rules, so the history starts anew at a schema that can't follow the earlier ones now.
-         * An export has only the newest.
-         */
-        private static List<String> acceptedHistory(Definition definition) {
-            Dataset.Builder history = Dataset.newBuilder().setSpec(definition.getSpec());
-            for (String schema : definition.getSchemasList()) {
-                try {
-                    DatasetCodec.of(history.build()).schemas().checkNext(schema);
-                } catch (TarnException refused) {
-                    history.clearSchemas();
-                }
-                history.addSchemas(schema);
-            }
-            return history.getSchemasList();
-        }
-
         private Definitions read() throws IOException {
+            if (file.toString().endsWith(BackupFile.ENDING)) {
+                try (InputFiles files = InputFiles.find(List.of(file))) {
+                    BackupFile backup = files.backup()
+                            .orElseThrow(() ->
+                                    new TarnException(ErrorCode.INVALID, file + " is not a backup of `tarn export`"));
+                    return Definitions.newBuilder()
+                            .addDatasets(backup.definition())
+                            .build();
+                }
+            }
             Definitions saved;
             try {
                 saved = TextFormat.parse(Files.readString(file).replaceFirst("^\uFEFF", ""), Definitions.class);

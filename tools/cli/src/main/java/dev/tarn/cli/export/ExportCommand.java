@@ -20,7 +20,6 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +39,10 @@ public final class ExportCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
     String name;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "A new file: .avro, .jsonl or .jsonl.gz.")
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "A new file: .backup, which keeps everything, .avro, .jsonl or .jsonl.gz.")
     Path file;
 
     @Option(
@@ -71,7 +73,7 @@ public final class ExportCommand extends Subcommand {
         Dataset served = await(client.admin().describe(name));
         Push push = find(served, wanted);
         Dataset dataset = PushSchemas.preview(served, push.getId());
-        try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age(push, push.getAsOfMs()))) {
+        try (ExportFile out = new ExportFile(file, dataset, age(push, push.getAsOfMs()))) {
             new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(push.getAsOfMs());
             print(Output.object().put("rows", rows), saved(rows) + ".");
@@ -87,7 +89,7 @@ public final class ExportCommand extends Subcommand {
         Version version = States.currentVersion(dataset);
         Exported age =
                 age(States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance()), version.getAsOfMs());
-        try (ExportFile out = new ExportFile(file, DatasetCodec.of(dataset), age)) {
+        try (ExportFile out = new ExportFile(file, dataset, age)) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
                 scan.run();
@@ -142,7 +144,7 @@ public final class ExportCommand extends Subcommand {
         }
         if (!scan.gaps().isEmpty() && !confirm) {
             note("A restore from this file would not bring back " + String.join("; nor ", scan.gaps())
-                    + ". To accept that, add --confirm");
+                    + ". A file that ends in .backup keeps everything. To accept this one, add --confirm");
             markFailed();
         }
     }

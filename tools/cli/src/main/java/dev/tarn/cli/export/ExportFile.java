@@ -1,9 +1,15 @@
 package dev.tarn.cli.export;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.tarn.input.BackupFile;
 import dev.tarn.input.ExportMark;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.records.AvroRows;
 import dev.tarn.records.DatasetCodec;
 import java.io.BufferedOutputStream;
@@ -37,12 +43,14 @@ public final class ExportFile implements Closeable {
     private final OutputStream out;
     private final @Nullable AvroRows avroRows;
     private final DataFileWriter<Object> avro = new DataFileWriter<>(new GenericDatumWriter<>());
+    private final boolean backup;
     private final Exported age;
     private int headerBytes;
     private long rows;
 
-    /** @param age goes into an Avro file, for the push that restores it */
-    public ExportFile(Path file, DatasetCodec codec, Exported age) throws IOException {
+    /** @param age goes into a backup or an Avro file, for the push that restores it */
+    public ExportFile(Path file, Dataset dataset, Exported age) throws IOException {
+        DatasetCodec codec = DatasetCodec.of(dataset);
         checkName(file);
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
@@ -52,31 +60,44 @@ public final class ExportFile implements Closeable {
         }
         this.file = file;
         this.age = age;
+        backup = name(file).endsWith(BackupFile.ENDING);
         avroRows = isAvro(file) ? new AvroRows(codec) : null;
         draft = newTemporary();
         OutputStream stored = Files.newOutputStream(draft);
         out = new BufferedOutputStream(
                 name(file).endsWith(".gz") ? new GZIPOutputStream(stored, BUFFER_BYTES) : stored, BUFFER_BYTES);
-        if (avroRows != null) {
+        if (backup) {
+            BackupFile.mark(States.definition(dataset), avro);
+        }
+        if (!isJson()) {
             ExportMark.write(age, avro);
-            avro.setCodec(CodecFactory.zstandardCodec(ZSTD_LEVEL, true)).create(avroRows.schema(), out);
+            avro.setCodec(CodecFactory.zstandardCodec(ZSTD_LEVEL, true))
+                    .create(avroRows == null ? BackupFile.SCHEMA : avroRows.schema(), out);
             headerBytes = Math.toIntExact(avro.sync());
         }
     }
 
     /** Throws if the name promises a format that can't be written. */
     public static Path checkName(Path file) {
-        if (!isAvro(file) && !JSON_LINES.matcher(name(file)).matches()) {
+        if (!isAvro(file)
+                && !name(file).endsWith(BackupFile.ENDING)
+                && !JSON_LINES.matcher(name(file)).matches()) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    "An export is Avro or JSON Lines, so its name must end in .avro, .jsonl or .jsonl.gz, unlike "
-                            + file);
+                    "An export's name must end in .backup, .avro, .jsonl or .jsonl.gz, unlike " + file);
         }
         return file;
     }
 
     /** Any thread may add. The codec must know the value's schema. */
     void add(DatasetCodec codec, byte[] key, byte[] value) {
+        if (backup) {
+            add(KeptKey.newBuilder()
+                    .setKey(unsafeWrap(key))
+                    .setRow(unsafeWrap(value))
+                    .build());
+            return;
+        }
         byte[] row = avroRows == null ? JsonLines.line(codec, key, value) : avroRows.encode(key, value);
         try {
             append(row);
@@ -85,14 +106,27 @@ public final class ExportFile implements Closeable {
         }
     }
 
-    /** Only Avro is meant to restore a dataset. */
+    /** To a backup. A key's pieces must come from one thread. */
+    synchronized void add(KeptKey key) {
+        try {
+            avro.append(ByteBuffer.wrap(key.toByteArray()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        rows += key.getContinues() ? 0 : 1;
+    }
+
     boolean isBackup() {
+        return backup;
+    }
+
+    boolean isAvro() {
         return avroRows != null;
     }
 
-    /** Whether it can take values of schemas that are newer than the export. */
-    boolean takesNewSchemas() {
-        return avroRows == null;
+    /** Only that can take values of schemas that are newer than the export. */
+    boolean isJson() {
+        return !backup && avroRows == null;
     }
 
     /** A hidden file beside it, which only its owner can read. */
@@ -102,8 +136,11 @@ public final class ExportFile implements Closeable {
 
     /** Returns the number of rows, which may hold writes that were saved until {@code asOfMs}. */
     public synchronized long finish(long asOfMs) throws IOException {
+        if (backup) {
+            avro.append(ByteBuffer.allocate(0));
+        }
         closeWriters();
-        if (avroRows != null) {
+        if (!isJson()) {
             ExportMark.replace(age, asOfMs, draft, headerBytes);
         }
         try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {

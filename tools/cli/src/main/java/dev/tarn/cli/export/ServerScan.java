@@ -8,12 +8,15 @@ import com.google.protobuf.ByteString;
 import dev.tarn.client.PartitionScan;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.records.ValueCodec;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,7 +92,7 @@ public final class ServerScan {
 
     /** What a restore from the file would not bring back. */
     List<String> gaps() {
-        return out.isBackup() ? gaps.list() : List.of();
+        return out.isAvro() ? gaps.list() : List.of();
     }
 
     /** Of the rows that are left out, because no reply could hold them, or no loader take them back. */
@@ -110,7 +113,7 @@ public final class ServerScan {
     /** Returns the time before which no saved write is missing. */
     private long export(int partition) {
         try {
-            Spool spool = new Spool(out.newTemporary());
+            Spool spool = new Spool(out.newTemporary(), out.isBackup());
             try {
                 long provenNanos = fetch(partition, spool);
                 LaterWrites later = spool.last.getBeforeLoss() ? laterWrites(partition, spool.last) : new LaterWrites();
@@ -182,14 +185,25 @@ public final class ServerScan {
     }
 
     private void add(DatasetCodec codec, byte[] key, byte[] value) {
-        if (out.isBackup() && !BackupGaps.fits(value)) {
+        if (out.isAvro() && !BackupGaps.fits(value)) {
             oversizedKeys.add(codec.keys().toJson(key));
             return;
         }
         out.add(codec, key, value);
-        if (out.isBackup()) {
+        if (out.isAvro()) {
             gaps.addRow(codec, value);
         }
+    }
+
+    /** A follower may hold writes of a schema that it hasn't heard of, and no restore would take those. */
+    private void keep(DatasetCodec codec, KeptKey key) {
+        if (key.hasDelta()) {
+            StreamRecords.restoring(key.getKey(), key.getDelta(), 0, dataset);
+        }
+        if (key.hasRow() && !codec.isBytes()) {
+            codecWith(ValueCodec.schemaId(key.getRow().asReadOnlyByteBuffer()));
+        }
+        out.add(key);
     }
 
     private void copy(Path spool, Set<ByteString> replaced) throws IOException {
@@ -202,6 +216,9 @@ public final class ServerScan {
                                 codec,
                                 row.getKey().toByteArray(),
                                 row.getValue().toByteArray()));
+                page.getKeptList().stream()
+                        .filter(key -> !replaced.contains(key.getKey()))
+                        .forEach(key -> keep(codec, key));
                 gaps.addAbsent(page);
                 page.getOversizedKeysList()
                         .forEach(key -> oversizedKeys.add(codec.keys().toJson(key.toByteArray())));
@@ -213,7 +230,7 @@ public final class ServerScan {
         if (schemas <= dataset.getSchemasCount()) {
             return DatasetCodec.of(dataset);
         }
-        if (!out.takesNewSchemas()) {
+        if (!out.isJson()) {
             throw new TarnException(ErrorCode.CONFLICT, "The dataset's schema changed during the export; try again");
         }
         String name = dataset.getSpec().getName();
@@ -229,12 +246,19 @@ public final class ServerScan {
     /** Keeps a partition's pages aside until all have come, so that a failed replica leaves no row in the export. */
     private static final class Spool implements PartitionScan.Pages {
         final Path file;
+        private final boolean backup;
         long freshAsOfNanos;
         RowPage last = RowPage.getDefaultInstance();
         private long askedNanos;
 
-        Spool(Path file) {
+        Spool(Path file, boolean backup) {
             this.file = file;
+            this.backup = backup;
+        }
+
+        @Override
+        public boolean isBackup() {
+            return backup;
         }
 
         @Override
@@ -245,6 +269,11 @@ public final class ServerScan {
 
         @Override
         public void add(RowPage page) {
+            if (backup && !page.getBackup()) {
+                throw new TarnException(
+                        ErrorCode.CONFLICT,
+                        "A server runs an older release, which makes no .backup. Upgrade it, or export to .avro");
+            }
             freshAsOfNanos = askedNanos - TimeUnit.MILLISECONDS.toNanos(page.getLagMs());
             last = page;
             write(page, StandardOpenOption.APPEND);

@@ -3,7 +3,9 @@ package dev.tarn.cli.load;
 import static dev.tarn.client.TarnClient.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.Admin;
+import dev.tarn.input.BackupFile;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
 import dev.tarn.input.Place;
@@ -67,7 +69,11 @@ public final class FilePush {
 
     public PushResult run(InputFiles files, PushJob.Option... options) throws IOException {
         return abortingOnFailure(() -> {
-            Input input = new Input(files.open(false), job.dataset());
+            Optional<BackupFile> backup = files.open(false).backup();
+            if (backup.isPresent()) {
+                return restore(new BackupRows(backup.get(), job), files, options);
+            }
+            Input input = new Input(files, job.dataset());
             try {
                 return push(input, files, options);
             } catch (TarnException e) {
@@ -120,6 +126,20 @@ public final class FilePush {
         } catch (DuplicateKeyException e) {
             throw explain(e, input, codec);
         }
+    }
+
+    private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
+        if (compress) {
+            await(job.compress(rows.sample()));
+        }
+        List<TaskResult> results = List.of(rows.write());
+        files.requireUnchanged();
+        // The file is known to be whole, and may rightly have no row.
+        PushJob.Option[] sealWith =
+                rows.replacesNothing() ? ObjectArrays.concat(options, PushJob.Option.CONFIRM) : options;
+        job.checkKeyCount(results, sealWith);
+        sealing = true;
+        return awaitDone(job.commit(results, sealWith));
     }
 
     private Sample sample(Input input, DatasetCodec codec) {

@@ -33,7 +33,8 @@ public final class PushCommand extends Subcommand {
             index = "1..*",
             arity = "1..*",
             paramLabel = "PATH",
-            description = "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, or - for standard input.")
+            description =
+                    "Parquet, JSON Lines, Avro, CSV or TSV files, folders of them, a .backup, or - for standard input.")
     List<Path> paths;
 
     @Option(

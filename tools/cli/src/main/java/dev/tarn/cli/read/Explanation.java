@@ -79,7 +79,9 @@ public final class Explanation {
             if (logged.offset() >= cut) {
                 history.pass(write, logged);
             }
-            if (write.getKey().equals(key) && !write.hasHeartbeat() && isSound(write)) {
+            boolean ofOtherPush = write.hasRestored()
+                    && write.getRestored().getPushId() != pushBeneath().getId();
+            if (write.getKey().equals(key) && !write.hasHeartbeat() && !ofOtherPush && isSound(write)) {
                 history.add(write, logged.offset(), logged.appendTimeMs());
             }
             return true;
@@ -107,7 +109,7 @@ public final class Explanation {
                 .put("lag_ms", page.getLagMs())
                 .put("too_large", origin.getOversized())
                 .set("value", origin.hasValue() ? row(origin.getValue()) : null);
-        Push push = base.hasOver() ? push(base.getOver()) : base;
+        Push push = pushBeneath();
         if (push.getId() == 0) {
             json.putNull("push");
         } else {
@@ -144,7 +146,7 @@ public final class Explanation {
                                 : null);
         if (write.hasPut()) {
             json.set("fields", row(ByteString.copyFrom(StreamRecords.row(write))));
-        } else if (!write.hasDelete()) {
+        } else if (!write.hasDelete() && !write.hasRestored()) {
             json.set(
                     "fields",
                     Json.parse(Json.write(
@@ -154,6 +156,10 @@ public final class Explanation {
 
     private JsonNode row(ByteString value) {
         return Json.parse(codec.values().reader().toJson(value.toByteArray()));
+    }
+
+    private Push pushBeneath() {
+        return base.hasOver() ? push(base.getOver()) : base;
     }
 
     private Push push(long id) {

@@ -80,13 +80,16 @@ final class KeyHistory {
     KeyHistory(Rules rules, KeyOrigin origin, int listed) {
         this.rules = rules;
         this.listed = listed;
-        Delta earlier = origin.getCheckpointed();
-        summedBelow = earlier.getOffset();
+        summedBelow = origin.getCheckpointed().getOffset();
+        pushedOrder = origin.hasPushedRow() ? orderOf(origin.getPushedRow().toByteArray()) : Long.MIN_VALUE;
+        startFrom(origin.getCheckpointed());
+    }
+
+    private void startFrom(Delta earlier) {
         hidesPush = earlier.getHidesBase();
         if (earlier.hasExpiresAtMs()) {
             expiresMs = earlier.getExpiresAtMs();
         }
-        pushedOrder = origin.hasPushedRow() ? orderOf(origin.getPushedRow().toByteArray()) : Long.MIN_VALUE;
         deletedOrder = earlier.hasDeletedOrder() ? earlier.getDeletedOrder() : Long.MIN_VALUE;
         if (earlier.hasOrder()) {
             order = earlier.getOrder();
@@ -127,7 +130,12 @@ final class KeyHistory {
         }
         Effect effect = !admitted ? Effect.FENCED : repeat ? Effect.REPEAT : judge(write);
         Entry entry = new Entry(write, offset, savedMs, effect);
-        if (effect == Effect.APPLIED) {
+        if (write.hasRestored()) {
+            // Only a key's first piece has more than changes, and it comes before all other writes.
+            if (counts.isEmpty()) {
+                startFrom(write.getRestored().getDelta());
+            }
+        } else if (effect == Effect.APPLIED) {
             expiresMs = rules.ttlMs == 0 ? Long.MAX_VALUE : savedMs + rules.ttlMs;
             if (write.hasPut() || write.hasDelete()) {
                 undoApplied(Effect.REPLACED);

@@ -1,0 +1,156 @@
+package dev.tarn.server.delta;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.Part;
+import dev.tarn.protocol.Limits;
+import dev.tarn.protocol.batch.PackedValues;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamEntry;
+import dev.tarn.store.StreamEntry.Kind;
+import dev.tarn.store.StreamState;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot's keys as a backup keeps them. A key is one row if that says all of it. Any other is its pushed row and its
+ * delta, in pieces that each fit a record of the log, so it holds one part at a time however large a row has grown.
+ */
+public final class KeptKeys {
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Layers snapshot;
+    private final RowReader reader;
+    private final DatasetCodec codec;
+    private final Supplier<@Nullable StreamEntry> entries;
+    /** What is left of the key's changes, with one set, total or part of a list in each. */
+    private final Queue<FieldChange> rest = new ArrayDeque<>();
+
+    private byte[] key = new byte[0];
+
+    KeptKeys(Layers snapshot, RowReader reader, DatasetCodec codec, Supplier<@Nullable StreamEntry> entries) {
+        this.snapshot = snapshot;
+        this.reader = reader;
+        this.codec = codec;
+        this.entries = entries;
+    }
+
+    /** Null at the end. */
+    public @Nullable KeptKey next() {
+        if (!rest.isEmpty()) {
+            return withChanges(kept().setContinues(true));
+        }
+        for (StreamEntry entry = entries.get(); entry != null; entry = entries.get()) {
+            key = entry.key();
+            KeptKey first = first(entry);
+            if (first != null) {
+                return first;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable KeptKey first(StreamEntry entry) {
+        if (entry.kind() == Kind.PUT) {
+            return row(
+                    entry.offset() < 0 ? snapshot.beneath().decode(entry.value()) : PackedValues.unpack(entry.value()));
+        }
+        StreamState state = snapshot.stream().state();
+        Delta found = reader.delta(entry);
+        Delta delta = Deltas.hasExpired(found, state.clock()) ? Deltas.expired(found) : found;
+        if (!delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
+            byte[] value = reader.resolve(entry, state, null, _ -> {}).value();
+            if (value != null && value.length <= Limits.VALUE_BYTES && hasOrderOf(delta, value)) {
+                return row(value);
+            }
+            if (value == null && delta.getHidesBase() && delta.getChangesCount() == 0 && !delta.hasOrder()) {
+                return null;
+            }
+        }
+        return inPieces(delta);
+    }
+
+    private boolean hasOrderOf(Delta delta, byte[] value) {
+        return !delta.hasOrder()
+                || codec.orderColumn().ofValue(ByteBuffer.wrap(value)).equals(OptionalLong.of(delta.getOrder()));
+    }
+
+    private @Nullable KeptKey inPieces(Delta delta) {
+        KeptKey.Builder first = kept();
+        byte[] pushed = delta.getHidesBase() ? null : reader.inBase(key);
+        if (pushed != null) {
+            first.setRow(unsafeWrap(pushed));
+        }
+        if (!delta.getHidesBase() && delta.getChangesCount() == 0) {
+            return pushed == null ? null : first.build();
+        }
+        Delta.Builder head = delta.toBuilder().clearOffset().clearChanges();
+        first.setDelta(delta.hasRow() ? head.setRow(inline(delta.getRow())) : head);
+        for (FieldChange change : delta.getChangesList()) {
+            if (change.hasSet()) {
+                rest.add(FieldChange.newBuilder().setSet(change.getSet()).build());
+            }
+            change.getTotalsList()
+                    .forEach(total ->
+                            rest.add(FieldChange.newBuilder().addTotals(total).build()));
+            change.getItemsList().forEach(items -> rest.add(appending(items, change.getKeep())));
+        }
+        return withChanges(first);
+    }
+
+    private KeptKey withChanges(KeptKey.Builder piece) {
+        long bytes = piece.getRow().size() + piece.getDelta().getSerializedSize();
+        while (!rest.isEmpty() && (bytes == 0 || bytes + size(rest.element()) <= PIECE_BYTES)) {
+            FieldChange change = rest.remove();
+            bytes += size(change);
+            if (change.getItemsCount() > 0) {
+                ItemRuns.expand(change.getItemsList(), part -> reader.load(key, part))
+                        .forEach(run -> piece.getDeltaBuilder().addChanges(appending(inline(run), change.getKeep())));
+            } else {
+                piece.getDeltaBuilder()
+                        .addChanges(
+                                change.hasSet()
+                                        ? change.toBuilder()
+                                                .setSet(inline(change.getSet()))
+                                                .build()
+                                        : change);
+            }
+        }
+        return piece.build();
+    }
+
+    private static long size(FieldChange change) {
+        FieldValue value = change.getItemsCount() > 0 ? change.getItems(0) : change.getSet();
+        return change.getSerializedSize()
+                + (value.getValue().hasInline() ? 0L : value.getValue().getSize());
+    }
+
+    private static FieldChange appending(FieldValue items, int keep) {
+        return FieldChange.newBuilder().addItems(items).setKeep(keep).build();
+    }
+
+    private FieldValue inline(FieldValue value) {
+        return value.toBuilder().setValue(inline(value.getValue())).build();
+    }
+
+    private Part inline(Part part) {
+        return StoredWrites.inline(reader.load(key, part));
+    }
+
+    private KeptKey row(byte[] value) {
+        return kept().setRow(unsafeWrap(value)).build();
+    }
+
+    private KeptKey.Builder kept() {
+        return KeptKey.newBuilder().setKey(unsafeWrap(key));
+    }
+}
