@@ -183,7 +183,7 @@ final class BareReplica implements AutoCloseable {
         return dir.resolve("base-" + number);
     }
 
-    private Base base(List<byte[][]> rows) {
+    Base base(List<byte[][]> rows) {
         bases.add(sealedBase(baseDir(bases.size()), rows));
         return bases.getLast();
     }

@@ -1,0 +1,213 @@
+package dev.tarn.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Delta;
+import dev.tarn.proto.ExpiryLimit;
+import dev.tarn.proto.FieldChange;
+import dev.tarn.proto.FieldTotal;
+import dev.tarn.proto.FieldValue;
+import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.Part;
+import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.TarnException;
+import dev.tarn.records.StreamRecords;
+import dev.tarn.server.delta.KeptKeys;
+import dev.tarn.server.delta.Layers;
+import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.delta.RowCursor;
+import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.StoredWrites;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A version that is restored from a backup reads as the original does, then and after any later writes. */
+class RestoredRowsTest {
+    private static final String SCHEMA = """
+            {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
+              {"name": "t", "type": "long", "default": 0}, {"name": "needed", "type": "long"},
+              {"name": "n", "type": "int", "default": %d}, {"name": "d", "type": "double", "default": 0},
+              {"name": "seen", "type": {"type": "array", "items": "string"}, "default": []}%s]}""";
+    private static final String EXTRA = ", {\"name\": \"extra\", \"type\": \"string\", \"default\": \"%s\"}";
+    private static final List<String> SCHEMAS = List.of(
+            SCHEMA.formatted(7, EXTRA.formatted("a")),
+            SCHEMA.formatted(0, ""),
+            SCHEMA.formatted(3, EXTRA.formatted("b")));
+    private static final long TTL_MS = 10_000;
+    private static final long PUSH = 42;
+    private static final int KEYS = 60;
+
+    @TempDir
+    Path dir;
+
+    private final List<BareReplica> replicas = new ArrayList<>();
+    private final DatasetSpec.Builder spec =
+            DatasetSpec.newBuilder().addKeyColumns("id").setPartitions(1);
+
+    @AfterEach
+    void close() {
+        replicas.forEach(BareReplica::close);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void itGoesOnAsTheOriginalDoes(boolean expiring, boolean ordered) {
+        spec.setTtlMs(expiring ? TTL_MS : 0).setOrderBy(ordered ? "t" : "");
+        for (int seed = 0; seed < 4; seed++) {
+            Random random = new Random(seed);
+            BareReplica original = replica();
+            Map<String, Map<String, ?>> pushed = new HashMap<>();
+            IntStream.range(0, KEYS / 2).forEach(key -> pushed.put("k" + key, Map.of("t", key, "needed", key)));
+            Layers version = original.serve(original.push(pushed));
+            for (int step = 0; step < 20; step++) {
+                step(random, original);
+                if (step == 10 && seed % 2 == 0) {
+                    version = original.serve(original.checkpoint(version, original.position()));
+                }
+            }
+            BareReplica copy = replica();
+            copy.nowMs = original.nowMs;
+            List<KeptKey> backup = backUp(original, version);
+            // An attempt that was given up must leave nothing behind.
+            write(backup, PUSH + 1, copy);
+            Layers restored = copy.serve(restore(backup, copy));
+            for (int step = 0; step < 15; step++) {
+                for (int key = 0; key < KEYS; key++) {
+                    assertThat(copy.read(restored, "k" + key))
+                            .as("key %d, %d steps after the restore of seed %d", key, step, seed)
+                            .isEqualTo(original.read(version, "k" + key));
+                }
+                step(random, original, copy);
+                if (step == 5) {
+                    restored = copy.serve(copy.checkpoint(restored, copy.position()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aGrownRowGoesInPiecesThatCountOverTheirPushAlone() {
+        BareReplica original = replica();
+        Layers version = original.serve(Beneath.of(null, 0));
+        original.write(original.under(1).set("k", Map.of("needed", 1)));
+        for (int i = 0; i < 30; i++) {
+            original.write(original.under(1 + i % 3)
+                    .append("k", Map.of("seen", List.of(("" + i % 10).repeat(700_000))), 27));
+        }
+        List<KeptKey> backup = backUp(original, version);
+        assertThat(backup).hasSizeGreaterThan(16).allMatch(piece -> piece.getSerializedSize() < 2 << 20);
+
+        BareReplica copy = replica();
+        Layers other = copy.serve(Beneath.of(null, 0));
+        Layers restored = copy.serve(restore(backup, copy));
+
+        assertThat(copy.read(restored, "k").equals(original.read(version, "k"))).isTrue();
+        assertThat(copy.read(other, "k")).isNull();
+    }
+
+    @Test
+    void aPieceThatNoWriteCouldHaveMadeIsRefused() {
+        FieldTotal.Builder total = FieldTotal.newBuilder().setSchemaId(1).setName("n");
+        FieldValue.Builder set = FieldValue.newBuilder().setSchemaId(1).setName("n");
+        for (FieldChange.Builder change : List.of(
+                FieldChange.newBuilder(),
+                FieldChange.newBuilder().addTotals(total.clone().setReal(1)),
+                FieldChange.newBuilder().addTotals(total.clone().setWhole(1).setRestScale(Integer.MAX_VALUE)),
+                FieldChange.newBuilder().addTotals(total.clone().setWhole(1).setName("seen")),
+                FieldChange.newBuilder()
+                        .setSet(set.clone().setValue(Part.newBuilder().setNumber(1))),
+                FieldChange.newBuilder().setSet(set.clone().setValue(StoredWrites.inline(ByteString.EMPTY))),
+                FieldChange.newBuilder()
+                        .setKeep(1)
+                        .addItems(set.clone().setValue(StoredWrites.inline(ByteString.copyFrom(new byte[1])))))) {
+            Delta piece = Delta.newBuilder().addChanges(change).build();
+            assertThatThrownBy(() -> StreamRecords.restoring(ByteString.copyFromUtf8("k"), piece, PUSH, dataset()))
+                    .as(piece.toString())
+                    .isInstanceOf(TarnException.class);
+        }
+    }
+
+    /** Some writes, and then a heartbeat a while later. */
+    private static void step(Random random, BareReplica... all) {
+        List<StreamRecord.Builder> writes = IntStream.range(0, 15)
+                .mapToObj(_ -> anyWrite(random, all[0]).setExpiry(ExpiryLimit.getDefaultInstance()))
+                .toList();
+        for (BareReplica replica : all) {
+            replica.write(writes);
+            replica.nowMs += TTL_MS / 6;
+            replica.write(StreamRecords.HEARTBEAT.toBuilder()
+                    .setExpiry(
+                            ExpiryLimit.newBuilder().setUntilMs(replica.nowMs).setRequired(true)));
+        }
+    }
+
+    private static StreamRecord.Builder anyWrite(Random random, BareReplica replica) {
+        int schema = 1 + random.nextInt(SCHEMAS.size());
+        BareReplica.Writes writes = replica.under(schema);
+        String key = "k" + random.nextInt(KEYS);
+        int t = random.nextInt(40);
+        String text = "x".repeat(random.nextInt(1000));
+        return switch (random.nextInt(6)) {
+            case 0 -> writes.put(key, Map.of("t", t, "needed", t, "seen", List.of(text)));
+            case 1 ->
+                writes.known().getSpec().getOrderBy().isEmpty()
+                        ? writes.delete(key)
+                        : writes.delete(key).setOrder(t);
+            case 2 -> writes.set(key, Map.of("t", t, "needed", -t));
+            case 3 -> writes.set(key, schema == 2 ? Map.of("t", t) : Map.of("t", t, "extra", text));
+            case 4 -> writes.add(key, Map.of("n", random.nextInt(), "d", t / 4.0));
+            default -> writes.append(key, Map.of("seen", List.of(text, "y")), 1 + random.nextInt(6));
+        };
+    }
+
+    private static List<KeptKey> backUp(BareReplica replica, Layers version) {
+        List<KeptKey> all = new ArrayList<>();
+        try (RowCursor rows = replica.writer.snapshot(version)) {
+            KeptKeys keys = rows.keptKeys();
+            for (KeptKey key = keys.next(); key != null; key = keys.next()) {
+                all.add(key);
+            }
+        }
+        return all;
+    }
+
+    private Beneath restore(List<KeptKey> backup, BareReplica replica) {
+        List<byte[][]> rows = backup.stream()
+                .filter(KeptKey::hasRow)
+                .map(key ->
+                        new byte[][] {key.getKey().toByteArray(), key.getRow().toByteArray()})
+                .toList();
+        write(backup, PUSH, replica);
+        return new Beneath(replica.base(rows), null, 0, Long.MIN_VALUE, 0, PUSH);
+    }
+
+    private void write(List<KeptKey> backup, long pushId, BareReplica replica) {
+        backup.stream()
+                .filter(KeptKey::hasDelta)
+                .forEach(key -> replica.write(
+                        StreamRecords.restoring(key.getKey(), key.getDelta(), pushId, dataset()).toBuilder()));
+    }
+
+    private Dataset dataset() {
+        return Dataset.newBuilder().setSpec(spec).addAllSchemas(SCHEMAS).build();
+    }
+
+    private BareReplica replica() {
+        replicas.add(new BareReplica(dir.resolve("replica-" + replicas.size()), dataset(), Sizes.DEFAULT));
+        return replicas.getLast();
+    }
+}
