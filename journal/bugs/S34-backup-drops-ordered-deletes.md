@@ -6,12 +6,10 @@
 
 **Cause.** The scan passed over remembered deletes without counting them.
 
-**Fix.** It counts them, and the export names them and exits with 1, as with S15's other gaps. The file still doesn't hold them.
+**Fix.** A `.backup` keeps them (S15). An Avro export counts them, names them and exits with 1.
 
-**Options.** Keeping them needs a file format with rows that are not rows, as for S15.
+**Cost.** See S15.
 
-**Cost.** The backup of an ordered dataset with deletes needs `--confirm`.
-
-**Test.** `BackupIT.anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema`.
+**Test.** `BackupIT.aBackupKeepsOrderedDeletesAndWhichValuesExpire` and `anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema`.
 
 **Rerun.** Its script stops at the export, which names the delete and exits with 1. No copy of it was run.

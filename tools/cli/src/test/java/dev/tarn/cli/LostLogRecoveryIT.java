@@ -88,7 +88,7 @@ class LostLogRecoveryIT {
             assertThat(names).containsExactly("blobs", "members");
             for (String name : names) {
                 JsonNode export =
-                        cluster.tarn("export", name, dir.resolve(name + ".avro").toString());
+                        cluster.tarn("export", name, dir.resolve(name + ".backup").toString());
                 assertThat(export.get("log_answered").asBoolean()).isFalse();
                 assertThat(export.get("lag_ms").asLong()).isGreaterThan(1_000);
             }
@@ -102,7 +102,7 @@ class LostLogRecoveryIT {
             start(Stream.concat(lost.stream(), moved.stream()).toList());
             cluster.tarn("dataset", "restore", definitions);
             for (String name : names) {
-                cluster.tarn("push", name, dir.resolve(name + ".avro").toString());
+                cluster.tarn("push", name, dir.resolve(name + ".backup").toString());
             }
 
             List<LocalNode> central =
