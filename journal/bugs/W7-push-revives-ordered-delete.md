@@ -1,19 +1,30 @@
-# W7: a push revives a deleted key with an older put (open)
+# W7: a push revives a deleted key with an older put
 
 **Found by** a tester, a model: report leads.md.
 
-**How it shows.** With `--order-by`, a key is deleted at 100, and a late put from 50 is ignored. A push whose cut lies between the two,
+**How it showed.** With `--order-by`, a key is deleted at 100, and a late put from 50 is ignored. A push whose cut lies between the two,
 and which lacks the key, makes that put count. A session reads the key as absent, and then as the older row.
 
 **Cause.** A version knows its base and the stream from its cut on. The delete is in neither.
 
-**No fix has been built.** These were only thought through:
+**Fix.** Before it seals, the pusher has a replica of each partition append the served version's ordered deletes to the push's batch
+log, as one more task. Folding starts from such a delete where the push lacks the key. It is carried on until a push has the key
+or a put replaces it. A backup keeps it too.
+
+**Options.**
 
 - The delete can't be looked up below the cut, since a rebuilt replica has only the trimmed log.
-- A leader could append the delete again when it ignores a put. That races with a put of the same order, and with the push.
+- A leader could append the delete again when it ignores a put. That races with a put of the same order, and wipes additions.
 - Ignoring writes older than a push's as-of time covers no push as of a cut, and takes the order column for a time.
-- What should work is a layer of deletes over each push of an ordered dataset. `CheckpointRows` can write it from the served version,
-  as of the push's cut, for the keys that the push lacks. But the control state must then tie two batch logs to one push and activate
-  them together, and the layer needs a rule by which deletes are finally forgotten.
+- A checkpoint over the push needs two batch logs that are held, tried and aborted as one.
+- Forgetting a delete after one more push would only move the bug to that push.
+- If the pusher fetched the deletes itself, it would need the right to read.
 
-**Test.** A case in `MergedRowsTest`, which is expected to fail. `push_revives_ordered_delete.py` was not run again.
+**Cost.** Such a push reads the streamed keys and the earlier deletes once more, and fails if no replica of a partition answers for
+2 minutes. A deleted key stays on the disks, in about 80 bytes more than its own size, as it did under a checkpoint.
+
+**Left.** A key that was never deleted, and that the push lacks or has with a lower order, takes a late write from after the cut.
+That is what the push says of the key.
+
+**Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`, whose first part failed before, and
+`BackupIT.anOrderedDeleteOutlastsPushesAndTheirBackup`.

@@ -37,11 +37,6 @@ public final class PartitionScan {
         void startOver();
 
         void add(RowPage page);
-
-        /** Whether it wants all that the version has of each key, rather than the rows that reads show. */
-        default boolean isBackup() {
-            return false;
-        }
     }
 
     private record Source(Server server, RowPage standing) {}
@@ -49,7 +44,7 @@ public final class PartitionScan {
     private final Transport transport;
     private final LongSupplier ids;
     private final List<Server> replicas;
-    private final ScanRows probe;
+    private ScanRows probe;
     private @Nullable List<Source> surveyed;
     private TarnException failure = new TarnException(ErrorCode.UNAVAILABLE, "It has no replica");
 
@@ -64,6 +59,18 @@ public final class PartitionScan {
                 .setPartition(partition)
                 .setVersion(version)
                 .build();
+    }
+
+    /** Has the pages give all that the version has of each key, rather than the rows that reads show. */
+    public PartitionScan forBackup() {
+        probe = probe.toBuilder().setBackup(true).build();
+        return this;
+    }
+
+    /** Has the replica give its ordered deletes to a push that is being written, and no rows to the caller. */
+    public PartitionScan carryingDeletesTo(long pushId) {
+        probe = probe.toBuilder().setDeletesTo(pushId).build();
+        return this;
     }
 
     /** The next {@link #run} will lack no write that was saved longer than this before this call. */
@@ -150,10 +157,7 @@ public final class PartitionScan {
     }
 
     private boolean readAll(Server server, long minPosition, Pages pages) {
-        ScanRows.Builder call = probe.toBuilder()
-                .setScanId(ids.getAsLong())
-                .setMinPosition(minPosition)
-                .setBackup(pages.isBackup());
+        ScanRows.Builder call = probe.toBuilder().setScanId(ids.getAsLong()).setMinPosition(minPosition);
         RowPage page;
         do {
             try {

@@ -47,6 +47,7 @@ public final class PushJob {
     private static final Duration LOAD_TIMEOUT = Duration.ofHours(6);
     private static final Duration SERVE_TIMEOUT = Duration.ofMinutes(5);
 
+    private final TarnClient client;
     private final Admin admin;
     private final Dataset dataset;
     private final BlockSender sender;
@@ -56,6 +57,7 @@ public final class PushJob {
     private volatile @Nullable PushColumns columns;
 
     private PushJob(TarnClient client, Dataset dataset, long pushId) {
+        this.client = client;
         this.admin = client.admin();
         this.dataset = dataset;
         this.target = new PushTarget(dataset.getId(), pushId, KeyPlacement.of(dataset.getSpec()), null);
@@ -188,8 +190,13 @@ public final class PushJob {
         CompletableFuture<Void> counted =
                 seal.getConfirmed() ? CompletableFuture.completedFuture(null) : checkStreamedKeys(seal.getManifest());
         return counted.thenCompose(unused -> restored.finish())
-                .thenCompose(ends -> admin.sealPush(
-                        name(), seal.toBuilder().addAllMinPosition(ends).build()))
+                .thenCompose(ends -> ends.isEmpty()
+                        ? OrderedDeletes.addTo(seal, client, dataset)
+                        : CompletableFuture.completedFuture(seal.toBuilder()
+                                .addAllMinPosition(ends)
+                                .setRestored(true)
+                                .build()))
+                .thenCompose(whole -> admin.sealPush(name(), whole))
                 .handle((updated, failure) -> failure == null
                         ? CompletableFuture.<Void>completedFuture(null)
                         : abortUnlessSealed(TarnException.from(failure)))

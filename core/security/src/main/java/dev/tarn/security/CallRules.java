@@ -2,6 +2,7 @@ package dev.tarn.security;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.Command;
+import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.util.function.LongFunction;
@@ -22,21 +23,30 @@ public record CallRules(LongFunction<@Nullable String> datasetNames) {
             case FETCH_STREAM -> checkRead(caller, call.getFetchStream().getDatasetId());
             case FETCH_BASE -> checkRead(caller, call.getFetchBase().getDatasetId());
             case FETCH_CODING -> checkRead(caller, call.getFetchCoding().getDatasetId());
-            case SCAN_ROWS -> checkRead(caller, call.getScanRows().getDatasetId());
+            case SCAN_ROWS -> check(caller, call.getScanRows());
             case DIGEST -> checkRead(caller, call.getDigest().getDatasetId());
             default -> caller.requireNode();
         }
     }
 
     public void checkRead(Caller caller, long datasetId) {
-        if (caller.may(Right.READ, Rights.EVERYTHING)) {
+        check(caller, Right.READ, datasetId);
+    }
+
+    /** A pusher has the deletes carried over, and sees none of them. */
+    private void check(Caller caller, ScanRows scan) {
+        check(caller, scan.getDeletesTo() != 0 && !scan.hasOriginOf() ? Right.WRITE : Right.READ, scan.getDatasetId());
+    }
+
+    private void check(Caller caller, Right right, long datasetId) {
+        if (caller.may(right, Rights.EVERYTHING)) {
             return;
         }
         String name = datasetNames.apply(datasetId);
         if (name == null) {
             throw new TarnException(ErrorCode.NOT_FOUND, "This node doesn't know the dataset");
         }
-        caller.require(Right.READ, name);
+        caller.require(right, name);
     }
 
     /** The fold finds a command's dataset by its name, so the id can't reach another. */

@@ -13,6 +13,12 @@ public final class BaseScan {
     private long offset;
 
     public BaseScan(Base base) {
+        this(base, 0);
+    }
+
+    /** From an offset of the batch log on. */
+    public BaseScan(Base base, long from) {
+        offset = from;
         this.base = base;
         sealed = Objects.requireNonNull(base.readable());
     }

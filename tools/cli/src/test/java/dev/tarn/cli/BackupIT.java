@@ -122,6 +122,27 @@ class BackupIT {
     }
 
     @Test
+    void anOrderedDeleteOutlastsPushesAndTheirBackup() throws IOException {
+        create("carried", schema(ID, A), "--order-by", "a");
+        cluster.tarn("write", "carried", file("gone.jsonl", "{'id':'k','a':10}\n{'id':'quiet','a':10}"), "--delete");
+        String cut = cluster.tarn("cut", "carried").get("cut").asText();
+        write("carried", RecordWrite.put("k", Map.of("a", 5)));
+        String night = file("night.jsonl", "{'id':'other','a':1}");
+
+        assertThat(cluster.tarn("push", "carried", night, "--as-of", cut, "--compress")
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(rows("carried")).containsOnlyKeys("other");
+
+        cluster.tarn("push", "carried", night, "--as-of", "now");
+        assertThat(Exports.rows(cluster, "carried", "--batch", "2")).hasSize(1);
+        backUpAndRestore("carried");
+        write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
+        assertThat(rows("carried")).containsOnlyKeys("other");
+    }
+
+    @Test
     void aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored() throws Exception {
         create("short", schema(ID, A, B));
         write("short", RecordWrite.add("k", Map.of("a", 5)));

@@ -87,8 +87,8 @@ class LostLogRecoveryIT {
             cluster.tarn("dataset", "save", definitions).get("datasets").forEach(name -> names.add(name.asText()));
             assertThat(names).containsExactly("blobs", "members");
             for (String name : names) {
-                JsonNode export =
-                        cluster.tarn("export", name, dir.resolve(name + ".backup").toString());
+                JsonNode export = cluster.tarn(
+                        "export", name, dir.resolve(name + ".backup").toString());
                 assertThat(export.get("log_answered").asBoolean()).isFalse();
                 assertThat(export.get("lag_ms").asLong()).isGreaterThan(1_000);
             }

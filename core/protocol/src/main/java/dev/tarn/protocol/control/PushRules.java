@@ -187,11 +187,11 @@ final class PushRules {
         if (seal.getManifest().getPartitionsCount() != dataset.getSpec().getPartitions()) {
             throw Rejections.invalid("The push's manifest doesn't cover the dataset's partitions");
         }
-        boolean restores = States.inFormat(state, 3) && !push.hasCheckpointOf() && seal.getMinPositionCount() > 0;
-        if (seal.getMinPositionCount() != (push.hasCheckpointOf() || restores ? push.getCutCount() : 0)) {
+        boolean positioned = push.hasCheckpointOf() || (States.inFormat(state, 3) && seal.getMinPositionCount() > 0);
+        if (seal.getMinPositionCount() != (positioned ? push.getCutCount() : 0)) {
             throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
         }
-        if (restores) {
+        if (States.inFormat(state, 3) && seal.getRestored()) {
             // What it has restored would lie over such writes, though it is older.
             States.requireNotStreamed(dataset);
             dataset.setStreamed(true);

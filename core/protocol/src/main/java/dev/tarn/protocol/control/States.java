@@ -297,7 +297,7 @@ public final class States {
 
     public static long keys(Manifest manifest) {
         return manifest.getPartitionsList().stream()
-                .mapToLong(PartitionManifest::getKeys)
+                .mapToLong(partition -> partition.getKeys() - partition.getDeletes())
                 .sum();
     }
 

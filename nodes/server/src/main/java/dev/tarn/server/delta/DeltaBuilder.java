@@ -82,7 +82,7 @@ final class DeltaBuilder {
             next.setRow(write.getRow());
         }
         (write.hasOrder() ? OptionalLong.of(write.getOrder()) : order).ifPresent(next::setOrder);
-        if (write.hasExpiresAtMs() && write.getHidesBase() && !write.hasRow() && next.hasOrder()) {
+        if (write.getHidesBase() && !write.hasRow() && next.hasOrder()) {
             next.setDeletedOrder(next.getOrder());
         }
         for (int schemaId : Deltas.schemaIds(write.getChangesList())) {

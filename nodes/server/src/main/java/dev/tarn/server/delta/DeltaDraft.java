@@ -137,7 +137,7 @@ final class DeltaDraft {
     }
 
     private Delta before(byte[] key) {
-        StreamEntry entry = reader.find(key);
+        StreamEntry entry = reader.findOrCarried(key);
         if (entry == null) {
             return Delta.newBuilder().setOffset(-1).build();
         }

@@ -39,7 +39,7 @@ final class Deltas {
 
     /** With what a checkpoint of release 0.2.0 doesn't say, as far as that can be told. */
     static Delta completed(Delta delta) {
-        if (delta.hasExpiresAtMs() && isOrderedDelete(delta)) {
+        if (isOrderedDelete(delta)) {
             return delta.toBuilder().setDeletedOrder(delta.getOrder()).build();
         }
         if ((delta.getSchemaIdsCount() > 0 || delta.getChangesCount() == 0)

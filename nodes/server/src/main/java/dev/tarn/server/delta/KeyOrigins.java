@@ -37,14 +37,13 @@ public final class KeyOrigins {
             origin.setOversized(true);
         }
         Layers.Beneath beneath = layers.beneath();
-        Layers.Beneath alone =
-                new Layers.Beneath(beneath.base(), beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
+        Layers.Beneath alone = beneath.under(beneath.checkpoint(), Long.MAX_VALUE, beneath.eventsFromMs());
         RowReader below = new RowReader(new Layers(layers.stream(), null, alone), codec, ColdPagePolicy.LOAD);
         byte[] pushed = below.pushedRow(key);
         if (pushed != null) {
             origin.setPushedRow(unsafeWrap(pushed));
         }
-        StreamEntry checkpointed = below.find(key);
+        StreamEntry checkpointed = below.findOrCarried(key);
         if (checkpointed != null) {
             origin.setCheckpointed(below.delta(checkpointed).toBuilder().clearChanges());
         }

@@ -1,5 +1,6 @@
 package dev.tarn.server.delta;
 
+import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
@@ -24,6 +25,7 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
      * @param eventsFromMs an add or an append of an earlier event is in the base already
      * @param copiedBelow the base may have copies of the writes below this offset, as a checkpoint of format 1 has
      * @param pushId the base's, or 0
+     * @param deletesFrom where the base's {@link CarriedDeletes} begin in its batch log, or -1 if it has none
      */
     public record Beneath(
             @Nullable Base base,
@@ -31,16 +33,24 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
             long cut,
             long eventsFromMs,
             long copiedBelow,
-            long pushId) {
+            long pushId,
+            long deletesFrom) {
         public Beneath(@Nullable Base base, @Nullable Checkpoint checkpoint, long cut, long eventsFromMs) {
-            this(base, checkpoint, cut, eventsFromMs, 0, 0);
+            this(base, checkpoint, cut, eventsFromMs, 0, 0, -1);
         }
 
         /** For a push that lies over no other. */
         public static Beneath of(Push push, int partition, Base base, long cut) {
             long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
             long copiedBelow = push.hasCheckpointOf() ? States.minPosition(push).get(partition) : 0;
-            return new Beneath(base, null, cut, eventsFromMs, copiedBelow, push.getId());
+            PartitionManifest manifest = push.getManifest().getPartitions(partition);
+            long deletesFrom = manifest.getDeletes() > 0 ? manifest.getDeletesFrom() : -1;
+            return new Beneath(base, null, cut, eventsFromMs, copiedBelow, push.getId(), deletesFrom);
+        }
+
+        /** The same push, under another checkpoint or cut. */
+        public Beneath under(@Nullable Checkpoint over, long laterCut, long laterEventsFromMs) {
+            return new Beneath(base, over, laterCut, laterEventsFromMs, copiedBelow, pushId, deletesFrom);
         }
 
         public static Beneath of(@Nullable Base base, long cut) {

@@ -27,8 +27,8 @@ public final class RowCursor implements AutoCloseable {
     private final DatasetCodec codec;
     private final RowReader reader;
     private final StreamedKeys streamed;
-    private final @Nullable BaseScan pushed;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
+    private @Nullable BaseScan pushed;
     private long unfinished;
     private long orderedDeletes;
 
@@ -88,6 +88,14 @@ public final class RowCursor implements AutoCloseable {
         return new KeptKeys(snapshot, reader, codec, this::nextEntry);
     }
 
+    /** In place of {@link #next}: the ordered deletes, for a push to carry. It passes over the pushed rows. */
+    public CarriedDeletes deletesFor(long pushId) {
+        Base base = snapshot.beneath().base();
+        long from = snapshot.beneath().deletesFrom();
+        pushed = base == null || from < 0 ? null : new BaseScan(base, from);
+        return new CarriedDeletes(pushId, reader, this::nextEntry);
+    }
+
     private @Nullable StreamEntry nextEntry() {
         while (next.isEmpty()) {
             if (!fetch()) {
@@ -113,13 +121,17 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private boolean fetch() {
-        return streamed.step(next::add)
-                || (pushed != null
-                        && pushed.step(STEP_BYTES, (key, stored) -> {
-                            if (!streamed.isStreamed(key) && !reader.isInCheckpoint(key)) {
-                                next.add(new StreamEntry(key, -1, Kind.PUT, stored));
-                            }
-                        }));
+        return streamed.step(next::add) || (pushed != null && pushed.step(STEP_BYTES, this::addPushed));
+    }
+
+    private void addPushed(byte[] key, byte[] stored) {
+        boolean carried = CarriedDeletes.isKey(snapshot.beneath(), key);
+        StreamEntry entry = carried ? CarriedDeletes.entry(stored) : new StreamEntry(key, -1, Kind.PUT, stored);
+        if (!streamed.isStreamed(entry.key())
+                && !reader.isInCheckpoint(entry.key())
+                && !(carried && reader.inBase(entry.key()) != null)) {
+            next.add(entry);
+        }
     }
 
     private @Nullable Row row(StreamEntry entry) {

@@ -138,6 +138,17 @@ public final class RowReader {
         return stored == null ? null : checkpoint.entry(key, stored);
     }
 
+    /** The same, or else the delete that the push carries for a key that it lacks. That shows in no read. */
+    @Nullable
+    StreamEntry findOrCarried(byte[] key) {
+        StreamEntry entry = find(key);
+        if (entry != null || layers.beneath().deletesFrom() < 0) {
+            return entry;
+        }
+        byte[] carried = inBase(CarriedDeletes.keyFor(layers.beneath().pushId(), key));
+        return carried == null || inBase(key) != null ? null : CarriedDeletes.entry(carried);
+    }
+
     Delta delta(StreamEntry entry) {
         boolean coded = entry.kind() == Kind.PUT && entry.offset() < 0;
         Delta delta = StoredWrites.delta(

@@ -106,9 +106,7 @@ final class Bases {
         }
         long eventsFromMs = push.hasEventsFromMs() ? push.getEventsFromMs() : Long.MIN_VALUE;
         Checkpoint checkpoint = new Checkpoint(base, push.getId());
-        return beneath(push.getOver(), cut)
-                .map(pushed -> new Beneath(
-                        pushed.base(), checkpoint, cut, eventsFromMs, pushed.copiedBelow(), pushed.pushId()));
+        return beneath(push.getOver(), cut).map(pushed -> pushed.under(checkpoint, cut, eventsFromMs));
     }
 
     /** The kept versions whose bases are whole here, and whose deltas are ready. */

@@ -21,6 +21,7 @@ import dev.tarn.store.StreamState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ final class RowScans {
     private static final long IDLE_MS = 30_000;
 
     private record Id(long datasetId, int partition, long scanId) {}
+
+    /** Does a page's work on a thread that may block. */
+    private interface Filler {
+        CompletableFuture<RowPage> fill(RowPage.Builder page);
+    }
 
     private final Resources resources;
     private final Budget outbound;
@@ -121,7 +127,7 @@ final class RowScans {
         private final Activity activity;
         private RowPage begun = RowPage.getDefaultInstance();
         private volatile @Nullable RowCursor rows;
-        private volatile @Nullable KeptKeys kept;
+        private volatile Filler filler = page -> completedFuture(page.build());
         private Loop.Timer idle = () -> {};
         private long nextPage;
 
@@ -136,7 +142,7 @@ final class RowScans {
             nextPage = BUSY;
             RowCursor known = rows;
             return (known == null ? begin(call) : completedFuture(known))
-                    .thenComposeAsync(this::page, resources.loop())
+                    .thenComposeAsync(_ -> page(), resources.loop())
                     .whenCompleteAsync(
                             (page, failure) -> {
                                 if (failure != null || page.getLast()) {
@@ -158,26 +164,34 @@ final class RowScans {
                         }
                         begun = standing(replica).build();
                         return snapshot(replica, call.getVersion()).thenApply(snapshot -> {
-                            kept = call.getBackup() ? snapshot.keptKeys() : null;
+                            filler = filler(call, snapshot);
                             rows = snapshot;
                             return snapshot;
                         });
                     });
         }
 
-        private CompletableFuture<RowPage> page(RowCursor cursor) {
+        private Filler filler(ScanRows call, RowCursor cursor) {
+            if (call.getDeletesTo() != 0) {
+                return new DeleteCarrier(resources.log(), call, cursor)::fill;
+            }
+            if (call.getBackup()) {
+                KeptKeys keys = cursor.keptKeys();
+                return page -> completedFuture(fill(page, keys));
+            }
+            return page -> completedFuture(fill(page, cursor));
+        }
+
+        private CompletableFuture<RowPage> page() {
             RowPage.Builder page =
                     begun.toBuilder().setSchemas(replica.dataset().getSchemasCount());
-            KeptKeys keys = kept;
             return outbound.run(
                     Budget.Use.REBUILD,
                     id.datasetId(),
                     PATIENCE_MS,
                     () -> replica.jobs()
-                            .use(
-                                    activity,
-                                    resources.slowWork(),
-                                    () -> keys == null ? fill(page, cursor) : fill(page, keys)),
+                            .use(activity, resources.slowWork(), () -> filler.fill(page))
+                            .thenCompose(Function.identity()),
                     RowPage::getSerializedSize);
         }
 

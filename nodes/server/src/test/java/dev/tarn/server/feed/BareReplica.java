@@ -13,10 +13,12 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.server.delta.CarriedDeletes;
 import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
+import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
@@ -131,11 +133,28 @@ final class BareReplica implements AutoCloseable {
 
     /** Under the first schema, and as of the stream's end. */
     Beneath push(Map<String, Map<String, ?>> rows) {
+        return Beneath.of(base(stored(rows)), position());
+    }
+
+    /** With the ordered deletes that a version has now. */
+    Beneath pushOver(Layers served, long cut, Map<String, Map<String, ?>> rows) {
+        long pushId = 0x0fed_cba9_8765_4321L + bases.size();
+        List<byte[][]> stored = stored(rows);
+        try (RowCursor cursor = writer.snapshot(served)) {
+            CarriedDeletes deletes = cursor.deletesFor(pushId);
+            while (deletes.step((key, value) -> stored.add(new byte[][] {key, value}))) {
+                // Each step is bounded.
+            }
+        }
+        return new Beneath(base(stored), null, cut, Long.MIN_VALUE, 0, pushId, 0);
+    }
+
+    private List<byte[][]> stored(Map<String, Map<String, ?>> rows) {
         List<byte[][]> stored = new ArrayList<>();
         rows.forEach((key, row) -> stored.add(new byte[][] {
             key.getBytes(UTF_8), under(1).put(key, row).getPut().toByteArray()
         }));
-        return Beneath.of(base(stored), position());
+        return stored;
     }
 
     Beneath checkpoint(Layers source, long cut) {
@@ -147,7 +166,7 @@ final class BareReplica implements AutoCloseable {
             }
         }
         Beneath old = source.beneath();
-        return new Beneath(old.base(), new Checkpoint(base(stored), mark), cut, old.eventsFromMs());
+        return old.under(new Checkpoint(base(stored), mark), cut, old.eventsFromMs());
     }
 
     /** The deltas of a version, with nothing folded yet. */

@@ -3,7 +3,6 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -172,16 +171,35 @@ class MergedRowsTest {
     }
 
     @Test
-    @KnownBug(value = "W7", failsWith = "the deleted key")
     void aPushRevivesNoDeletedKeyByAnOlderPut() {
         spec.setOrderBy("t");
         BareReplica replica = replica();
-        Layers before = replica.serve(NOTHING);
-        replica.write(replica.under(1).delete("k").setOrder(100));
-        Beneath push = replica.push(Map.of("other", Map.of("t", 1)));
-        replica.write(replica.under(1).put("k", Map.of("t", 50)));
-        assertThat(replica.read(before, "k")).isNull();
-        assertThat(replica.read(replica.serve(push), "k")).as("the deleted key").isNull();
+        BareReplica.Writes writes = replica.under(1);
+        Layers version = replica.serve(NOTHING);
+        List.of("k", "quiet", "started", "pushed")
+                .forEach(key -> replica.write(writes.delete(key).setOrder(100)));
+        replica.write(writes.set("started", Map.of("t", 150)));
+        long cut = replica.position();
+        replica.write(writes.put("k", Map.of("t", 50)), writes.set("started", Map.of("t", 160)));
+        assertThat(replica.read(version, "k")).isNull();
+
+        version = replica.serve(replica.pushOver(version, cut, Map.of("pushed", Map.of("t", 1))));
+
+        assertThat(replica.read(version, "k")).as("the deleted key").isNull();
+        assertThat(replica.read(version, "started").get("t")).isEqualTo(160L);
+        assertThat(replica.read(version, "pushed").get("t")).isEqualTo(1L);
+
+        version = replica.serve(replica.checkpoint(version, replica.position()));
+        version = replica.serve(replica.pushOver(version, replica.position(), Map.of("other", Map.of("t", 1))));
+        List.of("k", "quiet", "pushed").forEach(key -> replica.write(writes.put(key, Map.of("t", 50))));
+
+        assertThat(replica.read(version, "k")).isNull();
+        assertThat(replica.read(version, "quiet")).isNull();
+        assertThat(replica.read(version, "pushed"))
+                .as("a key whose delete a push has ended")
+                .isNotNull();
+        replica.write(writes.put("quiet", Map.of("t", 100)));
+        assertThat(replica.read(version, "quiet")).isNotNull();
     }
 
     @Test

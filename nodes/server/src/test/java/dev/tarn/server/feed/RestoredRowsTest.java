@@ -192,7 +192,7 @@ class RestoredRowsTest {
                         new byte[][] {key.getKey().toByteArray(), key.getRow().toByteArray()})
                 .toList();
         write(backup, PUSH, replica);
-        return new Beneath(replica.base(rows), null, 0, Long.MIN_VALUE, 0, PUSH);
+        return new Beneath(replica.base(rows), null, 0, Long.MIN_VALUE, 0, PUSH, -1);
     }
 
     private void write(List<KeptKey> backup, long pushId, BareReplica replica) {

@@ -148,6 +148,9 @@ public final class ServerScan {
         for (int round = 1; ; round++) {
             try {
                 PartitionScan scan = client.admin().scan(dataset, partition);
+                if (out.isBackup()) {
+                    scan.forBackup();
+                }
                 long provenNanos = awaitProof(scan);
                 scan.run(client.region(), ends == null ? 0 : ends.offsets().get(partition), spool);
                 return provenNanos;
@@ -254,11 +257,6 @@ public final class ServerScan {
         Spool(Path file, boolean backup) {
             this.file = file;
             this.backup = backup;
-        }
-
-        @Override
-        public boolean isBackup() {
-            return backup;
         }
 
         @Override

@@ -1,0 +1,45 @@
+package dev.tarn.server.feed;
+
+import dev.tarn.log.Log;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.PartitionManifest;
+import dev.tarn.protocol.batch.BlockBuilder;
+import dev.tarn.protocol.batch.BlockTotals;
+import java.util.concurrent.CompletableFuture;
+
+/** A server's attempt at one partition of a push. One thread at a time may call. */
+final class BatchAppender {
+    private final Log log;
+    private final Topic topic;
+    private final int partition;
+    private final BlockBuilder builder;
+    private CompletableFuture<Long> endOffset = CompletableFuture.completedFuture(0L);
+
+    BatchAppender(Log log, Topic topic, int partition, long attempt) {
+        this.log = log;
+        this.topic = topic;
+        this.partition = partition;
+        builder = new BlockBuilder(attempt);
+    }
+
+    void add(byte[] key, byte[] value) {
+        if (!builder.fits(key, value)) {
+            send();
+        }
+        builder.add(key, value);
+    }
+
+    /** Completes once all that was added is saved. */
+    CompletableFuture<PartitionManifest> flush() {
+        if (!builder.isEmpty()) {
+            send();
+        }
+        BlockTotals totals = builder.totals();
+        return endOffset.thenApply(totals::toManifest);
+    }
+
+    private void send() {
+        endOffset = endOffset.thenCombine(
+                log.append(topic, partition, builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
+    }
+}
