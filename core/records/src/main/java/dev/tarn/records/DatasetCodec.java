@@ -2,6 +2,8 @@ package dev.tarn.records;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.List;
 
@@ -40,7 +42,12 @@ public final class DatasetCodec {
         return BY_DATASET.get(dataset);
     }
 
-    /** The same, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
+    /** Whether a codec refused input for what is wrong with it, rather than for want of a schema that can hold it. */
+    public static boolean blamesInput(TarnException refusal) {
+        return refusal.code() != ErrorCode.CORRUPT && !(refusal instanceof Misfit misfit && misfit.isOfSchema());
+    }
+
+    /** This codec, but it writes under the newest schema alone, and so refuses whatever reads would not show. */
     public DatasetCodec newestOnly() {
         return CODECS.get(new Definition(definition.spec, definition.schemas, definition.unshown, true));
     }

@@ -20,6 +20,10 @@ final class Misfit extends TarnException {
     private static final int MAX_SHOWN_CHARS = 300;
 
     private String path = "";
+    /** The name that the schema doesn't have, if that is the fault. */
+    private @Nullable String unknownName;
+
+    private boolean schemaAtFault;
 
     Misfit(String problem) {
         super(ErrorCode.INVALID, problem);
@@ -33,13 +37,22 @@ final class Misfit extends TarnException {
 
     static Misfit untyped() {
         return new Misfit("has only been null so far, and has no type. Push or write a file that has values for it, or"
-                + " register its type with `tarn dataset schema`");
+                        + " register its type with `tarn dataset schema`")
+                .ofSchema();
     }
 
     static Misfit unknownField(Schema record, String name) {
-        return new Misfit("is not in the schema, which has "
-                        + showNames(record.getFields().stream().map(Schema.Field::name)))
-                .in(name);
+        Misfit unknown = new Misfit("is not in the schema, which has "
+                + showNames(record.getFields().stream().map(Schema.Field::name)));
+        unknown.unknownName = name;
+        return unknown.in(name);
+    }
+
+    static Misfit inNoOneSchema(String path) {
+        return new Misfit("was removed from the dataset's schema, and no earlier one has all the other fields. Leave it"
+                        + " out, or bring it back with `tarn dataset schema`")
+                .in(path)
+                .ofSchema();
     }
 
     static Misfit removed(String path) {
@@ -72,6 +85,25 @@ final class Misfit extends TarnException {
 
     static String showNames(Stream<String> names) {
         return Ascii.truncate(names.limit(MAX_SHOWN_CHARS).toList().toString(), MAX_SHOWN_CHARS, "...]");
+    }
+
+    /** The input may well be sound: it is the dataset that lacks a schema for it. */
+    Misfit ofSchema() {
+        schemaAtFault = true;
+        return this;
+    }
+
+    boolean isOfSchema() {
+        return schemaAtFault;
+    }
+
+    @Nullable
+    String unknownName() {
+        return unknownName;
+    }
+
+    String path() {
+        return path;
     }
 
     /** Puts a field's name, or an index in brackets, in front of the path. */

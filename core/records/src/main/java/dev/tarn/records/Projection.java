@@ -1,12 +1,13 @@
 package dev.tarn.records;
 
-import com.google.common.collect.ImmutableSet;
 import dev.tarn.records.MixedRows.Cell;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.avro.Schema;
@@ -25,14 +26,19 @@ final class Projection implements ViewFunction {
     }
 
     private final Schemas schemas;
-    private final Set<String> names;
+    /** By each field's name in the newest schema, the one that was asked for, which may be an earlier one. */
+    private final Map<String, String> names = new HashMap<>();
+
     private final PerSchema<Layout> layouts;
 
     Projection(Schemas schemas, Collection<String> names) {
         this.schemas = schemas;
-        this.names = ImmutableSet.copyOf(names);
         schemas.newestValue();
-        this.names.forEach(name -> schemas.field(schemas.currentId(), name));
+        for (String name : Set.copyOf(names)) {
+            if (this.names.put(schemas.shownField(name).name(), name) != null) {
+                throw Misfit.givenTwice(name);
+            }
+        }
         layouts = new PerSchema<>(schemas.newestId(), this::layout);
     }
 
@@ -43,7 +49,21 @@ final class Projection implements ViewFunction {
 
     /** Of the records that results are read as. */
     Schema schema() {
-        return Types.select(schemas.newestValue(), names::contains);
+        Schema newest = schemas.newestValue();
+        return Types.record(
+                newest.getFullName(),
+                newest.getDoc(),
+                () -> newest.getFields().stream()
+                        .filter(field -> names.containsKey(field.name()))
+                        .map(this::asAsked)
+                        .toList());
+    }
+
+    private Schema.Field asAsked(Schema.Field field) {
+        String name = Objects.requireNonNull(names.get(field.name()));
+        return name.equals(field.name())
+                ? new Schema.Field(field, field.schema())
+                : SchemaMerger.renamed(field, name, field.schema());
     }
 
     @Override
@@ -84,12 +104,12 @@ final class Projection implements ViewFunction {
     private Layout layout(int id) {
         List<Schema.Field> fields = new ArrayList<>();
         boolean hasRenamed = false;
-        for (String name : names) {
+        for (String name : names.values()) {
             Schema.Field field = schemas.value(id).getField(name);
             if (field != null) {
                 fields.add(field);
             } else {
-                hasRenamed |= toNewest(id).to(schemas.newestValue().getField(name)) != null;
+                hasRenamed |= toNewest(id).to(schemas.shownField(name)) != null;
             }
         }
         fields.sort(Comparator.comparingInt(Schema.Field::pos));
@@ -119,7 +139,7 @@ final class Projection implements ViewFunction {
                 .filter(cell -> {
                     RecordResolution.Link link =
                             toNewest(cell.last().schemaId()).from(cell.last().field());
-                    return link != null && names.contains(link.to().name());
+                    return link != null && names.containsKey(link.to().name());
                 })
                 .toList();
         return Objects.requireNonNull(MixedRows.write(schemas, id, fields(id), wanted, true));

@@ -118,7 +118,7 @@ final class SchemaMerger {
         return fields;
     }
 
-    private static Schema.Field renamed(Schema.Field field, String name, Schema type) {
+    static Schema.Field renamed(Schema.Field field, String name, Schema type) {
         Schema.Field renamed = Accessor.createField(name, type, field.doc(), Accessor.defaultValue(field));
         renamed.putAll(field);
         field.aliases().forEach(renamed::addAlias);

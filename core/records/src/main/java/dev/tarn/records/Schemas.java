@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -50,6 +51,7 @@ public final class Schemas {
 
     private final Supplier<Integer> currentId =
             Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
+    private final Supplier<Set<String>> fieldNames = Suppliers.memoize(this::allFieldNames);
     private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
     private final PerSchema<Map<String, String>> firstNames;
     private final PerSchema<PerSchema<RecordResolution>> resolutions;
@@ -144,14 +146,13 @@ public final class Schemas {
         if (!orderBy.isEmpty()) {
             OrderColumn.check(value, orderBy);
         }
-        Supplier<Set<String>> used = Suppliers.memoize(this::allFieldNames);
         JoinedFields joined = new JoinedFields();
         parsableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
             checkAgainst(
                     id,
                     value,
-                    later -> new RenameRules(name -> used.get().contains(name), joined).check(value(id), later));
+                    later -> new RenameRules(name -> fieldNames.get().contains(name), joined).check(value(id), later));
         });
     }
 
@@ -249,8 +250,35 @@ public final class Schemas {
         return newestOnly ? currentId() : found.orElse(currentId());
     }
 
-    /** The newest schema with all these fields, so that a writer of a field that was since removed keeps working. */
-    int newestWith(Collection<String> fields) {
+    /**
+     * Encodes input with these top-level fields under the newest schema that has all its fields, at any depth. So a
+     * writer of a field that was since removed keeps working.
+     */
+    <T> T encode(Collection<String> fields, IntFunction<T> encoder) {
+        int newest = newestWith(fields);
+        try {
+            return encoder.apply(newest);
+        } catch (Misfit first) {
+            String name = first.unknownName();
+            if (newestOnly || name == null || !fieldNames.get().contains(name)) {
+                throw first;
+            }
+            boolean topLevel = first.path().equals(name);
+            boolean removed = topLevel && fieldType(name).isPresent();
+            for (int id : topLevel
+                    ? new int[0]
+                    : usableIds().filter(id -> id != newest).toArray()) {
+                try {
+                    return encoder.apply(id);
+                } catch (Misfit other) {
+                    removed |= other.unknownName() != null && !other.path().equals(first.path());
+                }
+            }
+            throw removed ? Misfit.inNoOneSchema(first.path()) : first;
+        }
+    }
+
+    private int newestWith(Collection<String> fields) {
         if (hasAll(currentId(), fields)) {
             return currentId();
         }
@@ -274,6 +302,12 @@ public final class Schemas {
                     : Misfit.unknownField(value(id), name);
         }
         return field;
+    }
+
+    /** A field of the values that reads show, by its name or one that it had. */
+    Schema.Field shownField(String name) {
+        Schema.Field renamed = Names.byNameOrAlias(newestValue(), name);
+        return renamed != null ? renamed : field(currentId(), name);
     }
 
     /** A field of a value, by any name that input may give it. */
@@ -370,7 +404,7 @@ public final class Schemas {
     private Parsed load(int id) {
         refuseBytes();
         if (id == 0 || texts.isEmpty()) {
-            throw new Misfit("Dataset " + dataset + " has no schema yet: push to it first, or register one");
+            throw new Misfit("Dataset " + dataset + " has no schema yet: push to it first, or register one").ofSchema();
         }
         if (id < 1 || id > texts.size()) {
             throw new TarnException(ErrorCode.CORRUPT, "Dataset " + dataset + " has no schema " + id);

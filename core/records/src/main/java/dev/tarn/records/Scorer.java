@@ -28,7 +28,7 @@ final class Scorer implements ViewFunction {
     Scorer(Schemas schemas, View.Score score, FloatMath math) {
         this.schemas = schemas;
         this.math = math;
-        field = schemas.field(schemas.currentId(), score.field());
+        field = schemas.shownField(score.field());
         query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;
         FloatVectors.check(field);

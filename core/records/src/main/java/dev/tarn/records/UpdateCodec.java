@@ -210,7 +210,10 @@ public final class UpdateCodec {
 
     private FieldUpdates encode(Map<String, ?> fields, FieldEncoder encoder) {
         requireSome(fields);
-        int id = schemas.newestWith(fields.keySet());
+        return schemas.encode(fields.keySet(), id -> encode(id, fields, encoder));
+    }
+
+    private FieldUpdates encode(int id, Map<String, ?> fields, FieldEncoder encoder) {
         FieldUpdates.Builder builder = FieldUpdates.newBuilder().setSchemaId(id);
         long bytes = 0;
         for (Map.Entry<String, ?> column : fields.entrySet()) {

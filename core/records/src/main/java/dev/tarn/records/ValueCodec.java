@@ -82,7 +82,7 @@ public final class ValueCodec {
 
     /** As {@link #fromJson}, from a row of a file: it also has the key columns, and may quote its integers. */
     public byte[] fromJsonRow(JsonNode row) {
-        return encode(schemas.newestWith(fieldNames(row)), row, true);
+        return schemas.encode(fieldNames(row), id -> encode(id, row, true));
     }
 
     /** Throws unless the bytes are a value of the schema that they name. Needs no more memory than their size. */
@@ -157,9 +157,10 @@ public final class ValueCodec {
     }
 
     private byte[] encodeValue(Collection<String> names, Object value) {
-        int id = schemas.newestWith(names);
-        names.forEach(name -> schemas.target(id, name));
-        return encode(id, value, false);
+        return schemas.encode(names, id -> {
+            names.forEach(name -> schemas.target(id, name));
+            return encode(id, value, false);
+        });
     }
 
     private byte[] encode(int id, Object row, boolean fromFile) {

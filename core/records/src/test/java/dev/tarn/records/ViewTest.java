@@ -35,6 +35,31 @@ class ViewTest {
         assertRefused(() -> codec.view(new View.Fields(List.of("d"))), "'d' is not in the schema");
     }
 
+    @Test
+    void aRenamedFieldIsReadAndScoredUnderEachNameThatItHad() {
+        List<String> names = List.of("v", "w", "x");
+        String[] schemas = {
+            row("n 'int'", "v " + FLOATS),
+            row("n 'int'", "w " + FLOATS + ",'aliases':['v']"),
+            row("n 'int'", "x " + FLOATS + ",'aliases':['v','w']")
+        };
+        DatasetCodec codec = codec(schemas);
+        for (int written = 0; written < names.size(); written++) {
+            byte[] value =
+                    encode(codec(Arrays.copyOf(schemas, written + 1)), "{'n':1,'" + names.get(written) + "':[2.0]}");
+            for (String name : names) {
+                List<String> asked = List.of("n", name);
+                byte[] projected = codec.view(new View.Fields(asked)).apply(direct(value));
+                assertThat(text(codec.values().reader(asked), projected)).isEqualTo("{'n':1,'" + name + "':[2.0]}");
+                assertThat(codec.view(new View.Score(name, View.Metric.DOT, new float[] {3}))
+                                .apply(direct(value)))
+                        .isEqualTo(codec.view(new View.Score("x", View.Metric.DOT, new float[] {3}))
+                                .apply(direct(value)));
+            }
+        }
+        assertRefused(() -> codec.view(new View.Fields(List.of("v", "x"))), "given twice");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"'float'", "'double'", "['null','float']", "['double','null']"})
     void scoresMatchThePlainFormulas(String element) {

@@ -166,6 +166,34 @@ class IngestPositionIT {
     }
 
     @Test
+    void aReplayFromBeforeTheIdsThatAreRememberedWaitsUntilAllAreForgotten() throws Exception {
+        create("position-old-ids");
+        try (Producer<String, String> producer = producer()) {
+            long hourAgo = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+            producer.send(new ProducerRecord<>(name, 0, hourAgo, "ann", "{\"n\":1,\"event\":\"a\"}"));
+        }
+        cluster.tarn(ingest("--merge", "--id", "event", "--once"));
+        move(new OffsetAndMetadata(0));
+        Path log = dir.resolve("ingest.log");
+
+        Process replay = cluster.command(ingest("--merge", "--id", "event", "--once"))
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            await().atMost(PATIENCE)
+                    .until(() -> !replay.isAlive() || Files.readString(log).contains("Waiting"));
+            assertThat(replay.waitFor(2, TimeUnit.SECONDS))
+                    .as(Files.readString(log))
+                    .isFalse();
+        } finally {
+            replay.destroy();
+        }
+        assertThat(replay.waitFor(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(committed().offset()).isZero();
+    }
+
+    @Test
     void aTopicThatCompressesWellNeedsNoLargeHeap() throws Exception {
         create("position-packed");
         try (Producer<String, String> producer = producer()) {

@@ -60,14 +60,19 @@ final class Screen {
             if (e instanceof OptionNeeded) {
                 throw new TarnException(e.code(), problem, e);
             }
+            boolean bad = DatasetCodec.blamesInput(e);
             if (!options.skipBad()) {
-                throw new TarnException(e.code(), problem + ". To pass over such messages, add --skip-bad", e);
+                throw new TarnException(
+                        e.code(), problem + (bad ? ". To pass over such messages, add --skip-bad" : ""), e);
             }
             // It may rest on any schema that was registered before it was sent, and a skip can't be taken back.
             if (message.offset() >= knownBelow.getOrDefault(message.partition(), 0L)) {
                 knownBelow.put(
                         message.partition(), Math.max(schemas.catchUp(message.partition()), message.offset() + 1));
                 return decode(message);
+            }
+            if (!bad) {
+                throw new TarnException(e.code(), problem, e);
             }
             skipped++;
             LOG.warn("Skipped: {}", problem);

@@ -2,10 +2,12 @@ package dev.tarn.input.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.push.write.WriteRules;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,11 +22,18 @@ class ScreenTest implements Screen.Schemas {
             .addSchemas(fields().optionalString("city").endRecord().toString())
             .build();
 
-    private final Screen screen = new Screen(
-            new Ingest.Options("t", Map.of(), null, null, WriteRules.WHOLE_ROWS, true, false, false, false),
-            OLD,
-            this,
-            (_, _) -> {});
+    private static final Ingest.Options SKIP_BAD = new Ingest.Options(
+            "t",
+            Map.of(),
+            null,
+            null,
+            new WriteRules(WriteRules.Mode.REPLACE, List.of(), List.of(), 0, null, null, null),
+            true,
+            false,
+            false,
+            false);
+
+    private final Screen screen = new Screen(SKIP_BAD, OLD, this, (_, _) -> {});
     private int catchUps;
 
     @Test
@@ -41,6 +50,54 @@ class ScreenTest implements Screen.Schemas {
                     .isEmpty();
         }
         assertThat(catchUps).isEqualTo(2);
+    }
+
+    @Test
+    void skipsNothingWhileTheDatasetHasNoSchema() {
+        Screen early = screenOf();
+        assertThatThrownBy(() -> early.decode(message(0, "{'id':'ann','n':1}"))).hasMessageContaining("no schema yet");
+        assertThat(early.decode(new ConsumerRecord<>("t", 0, 1, "ann".getBytes(UTF_8), null)))
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad() {
+        String row = "{'type':'record','name':'R','fields':[{'name':'id','type':'string'},{'name':'home','type':"
+                + "['null',{'type':'record','name':'H','fields':[{'name':'city','type':'string'}%s]}]}%s]}";
+        String optional = ",{'name':'%s','type':['null','int'],'default':null}";
+        Screen later = screenOf(
+                row.formatted(optional.formatted("zip"), optional.formatted("old")),
+                row.formatted("", optional.formatted("added")));
+
+        assertThat(later.decode(message(0, "{'id':'ann','home':{'city':'Oslo','zip':1}}")))
+                .hasSize(1);
+        assertThat(later.decode(message(1, "{'id':'ann','home':{'city':'Oslo','old':1}}")))
+                .isEmpty();
+        for (String rest : List.of("'home':{'city':'Oslo','zip':1}", "'home':null,'old':1")) {
+            assertThatThrownBy(() -> later.decode(message(2, "{'id':'ann','added':1," + rest + "}")))
+                    .hasMessageContaining("was removed");
+        }
+    }
+
+    private static Screen screenOf(String... schemas) {
+        Dataset.Builder builder = OLD.toBuilder().clearSchemas();
+        List.of(schemas).forEach(schema -> builder.addSchemas(schema.replace('\'', '"')));
+        Dataset dataset = builder.build();
+        return new Screen(
+                SKIP_BAD,
+                dataset,
+                new Screen.Schemas() {
+                    @Override
+                    public Dataset dataset() {
+                        return dataset;
+                    }
+
+                    @Override
+                    public long catchUp(int partition) {
+                        return 10;
+                    }
+                },
+                (_, _) -> {});
     }
 
     @Override
