@@ -108,7 +108,7 @@ public final class KeptKeys {
     }
 
     private KeptKey withChanges(KeptKey.Builder piece) {
-        long bytes = piece.getRow().size() + piece.getDelta().getSerializedSize();
+        long bytes = (long) piece.getRow().size() + piece.getDelta().getSerializedSize();
         while (!rest.isEmpty() && (bytes == 0 || bytes + size(rest.element()) <= PIECE_BYTES)) {
             FieldChange change = rest.remove();
             bytes += size(change);
