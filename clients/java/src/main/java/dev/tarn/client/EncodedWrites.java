@@ -12,7 +12,6 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Origin;
 import dev.tarn.records.StreamRecords;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;

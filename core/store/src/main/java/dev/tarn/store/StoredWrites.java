@@ -90,7 +90,9 @@ public final class StoredWrites {
 
     /** Whether a chunk has a write from a stream record of format 3, which release 0.2.0 would take for a plain one. */
     public static boolean hasFormat3(FeedChunk chunk) {
-        return chunk.entries(FOLDED).stream().map(StoredWrites::write).anyMatch(write -> write.getIfPresent() || write.hasRestoredBy());
+        return chunk.entries(FOLDED).stream()
+                .map(StoredWrites::write)
+                .anyMatch(write -> write.getIfPresent() || write.hasRestoredBy());
     }
 
     /** Of an entry of a {@link #FOLDED} kind. */
