@@ -9,12 +9,12 @@ import com.google.common.primitives.Bytes;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Inventory.Held;
 import dev.tarn.broker.copy.Segment;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.LogRecord;
+import dev.tarn.proto.DiskStamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -193,27 +193,49 @@ class DamageIT {
         }
     }
 
-    /** Node 3 is as it was just before it dropped an unsaved record of a later epoch for the saved one. */
+    /**
+     * Node 3 drops an unsaved record of a later epoch for node 4's last one, which is thereby saved. All crash before their
+     * stamps say so, and node 3 is rolled back to before the drop.
+     */
     @Test
-    @KnownBug(value = "O1", failsWith = "the saved record is kept")
     void ofTwoHoldersThatHavePartedTheOneWithTheSavedRecordWins() throws Exception {
         Sample sample = new Sample(cluster, 4, 3, 5);
         byte[] saved = sample.bytes(4);
-        stopWithNodeThreeAsTheLastLeader(sample);
         int last = Sample.RECORDS - 1;
-        int epoch = sample.copy(3).epochAt(last) + 1;
+        cluster.stopCleanly(3);
+        cluster.stopCleanly(5);
+        cluster.awaitInSync(sample.topic, 1);
+        cluster.stopCleanly(4);
         Path file = sample.segment(3, 2);
         cut(file, Files.size(file) - saved.length / Sample.RECORDS);
+        int epoch = sample.copy(4).epochAt(last) + 1;
         MemoryRecords unsaved = MemoryRecords.withRecords(last, Compression.NONE, epoch, new SimpleRecord(new byte[1]));
         Files.write(file, Utils.toArray(unsaved.buffer()), StandardOpenOption.APPEND);
+        byte[] beforeTheDrop = Files.readAllBytes(file);
         for (int node : new int[] {3, 4, 5}) {
             forgetFrom(node, sample, last);
         }
-        cluster.start(3, 4, 5);
+        cluster.startWithoutOtherHolders(4);
+        cluster.start(3, 5);
         cluster.awaitReady(3, 4, 5);
-        assertThat(Arrays.equals(sample.bytes(4), saved))
+        sample.awaitCopiesEqual(saved);
+
+        cluster.kill(ALL);
+        Files.write(file, beforeTheDrop);
+        cluster.editStamp(3, DiskStamp.Builder::clearConfirmedEpochs);
+        for (int node : new int[] {3, 4, 5}) {
+            forgetFrom(node, sample, last);
+        }
+        assertThat(cluster.stamp(4).getConfirmedEpochsOrThrow(sample.partition.toString()))
+                .as("the leader could tell too")
+                .isGreaterThan(epoch);
+        cluster.start(0, 1, 2, 3, 5);
+        cluster.awaitReady(3, 5);
+        cluster.start(4);
+        assertThat(Arrays.equals(sample.bytes(5), saved))
                 .as("the saved record is kept")
                 .isTrue();
+        sample.awaitCopiesEqual(saved);
     }
 
     private static void forgetFrom(int node, Sample sample, long offset) throws IOException {

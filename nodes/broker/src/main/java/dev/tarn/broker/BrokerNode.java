@@ -125,6 +125,7 @@ public final class BrokerNode implements RunningNode {
                 new Syncer(syncs),
                 new Room(space),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
+                new Confirmations(disk),
                 () -> Testimony.gather(layout, servers.get(), transport));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(

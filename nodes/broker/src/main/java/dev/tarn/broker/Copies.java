@@ -92,6 +92,7 @@ final class Copies {
 
     DiskReport.Builder addEnds(DiskReport.Builder report) {
         disk.inventory().copies().forEach((partition, held) -> report.putEnds(partition.toString(), held.end()));
+        report.putAllConfirmedEpochs(disk.stamp().getConfirmedEpochsMap());
         Map<TopicPartition, Tail> tails = new HashMap<>();
         openLogs.get()
                 .ifPresentOrElse(

@@ -42,6 +42,8 @@ final class GuardedBroker extends BrokerServer {
         /** If this throws, Kafka leaves the log as it is, and follows nobody until the partition's leader changes. */
         void checkTruncation(UnifiedLog log, long offset);
 
+        Confirmations confirmations();
+
         /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
         Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);
 

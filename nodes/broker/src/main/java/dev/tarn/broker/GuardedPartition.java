@@ -58,10 +58,17 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
     private final Uuid id;
     private final Time clock;
     private final Notes notes;
+    private final Confirmations confirmations;
     private final KRaftMetadataCache metadata;
     private volatile @Nullable Spread last;
 
-    GuardedPartition(TopicPartition partition, Uuid topicId, Time time, ReplicaManager manager, Notes notes) {
+    GuardedPartition(
+            TopicPartition partition,
+            Uuid topicId,
+            Time time,
+            ReplicaManager manager,
+            Notes notes,
+            Confirmations confirmations) {
         super(
                 partition,
                 manager.config().replicaLagTimeMaxMs(),
@@ -83,6 +90,7 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         id = topicId;
         clock = time;
         this.notes = notes;
+        this.confirmations = confirmations;
         metadata = (KRaftMetadataCache) manager.metadataCache();
     }
 
@@ -190,7 +198,9 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         if (credit
                 && params.isFromFollower()
                 && follower.isPresent()
-                && read.divergingEpoch().isEmpty()) {
+                && read.divergingEpoch().isEmpty()
+                // It may have begun to lead only since the fetch came.
+                && !confirmations.isDue(topicPartition(), asked)) {
             LogOffsetMetadata found = read.fetchedData().fetchOffsetMetadata;
             updateFollowerFetchState(
                     follower.get(),

@@ -170,7 +170,9 @@ final class KafkaRunner implements AutoCloseable {
                                     .get(log.topicPartition())
                                     .map(Held::end)
                                     .orElse(0L)));
-            stamp.setInventory(inventory.toMessage());
+            stamp.setInventory(inventory.toMessage())
+                    .clearConfirmedEpochs()
+                    .putAllConfirmedEpochs(node.confirmations().stillNeeded(logs));
         });
         return stamp;
     }

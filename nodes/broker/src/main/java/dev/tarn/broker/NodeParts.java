@@ -17,4 +17,5 @@ record NodeParts(
         Syncer syncer,
         Room room,
         Notes notes,
+        Confirmations confirmations,
         Supplier<Testimony> servers) {}

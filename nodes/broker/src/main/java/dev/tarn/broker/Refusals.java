@@ -65,6 +65,11 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
+    public Confirmations confirmations() {
+        return node.confirmations();
+    }
+
+    @Override
     public Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading) {
         Room.Use use = partition.topic().equals(controlTopic)
                 ? Room.Use.CONTROL

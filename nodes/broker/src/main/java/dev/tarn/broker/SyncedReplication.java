@@ -22,6 +22,7 @@ import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
@@ -146,7 +147,7 @@ final class SyncedReplication extends ReplicaManager {
         if (!KafkaFiles.isGuarded(name) || !(getPartition(name) instanceof HostedPartition.None)) {
             return super.getOrCreatePartition(name, delta, topicId);
         }
-        Partition partition = new GuardedPartition(name, topicId, time, this, notes);
+        Partition partition = new GuardedPartition(name, topicId, time, this, notes, rules.confirmations());
         addOnlinePartition(name, partition);
         return Option.apply(new Tuple2<>(partition, true));
     }
@@ -200,8 +201,13 @@ final class SyncedReplication extends ReplicaManager {
             CollectionConverters.asJava(asked)
                     .forEach(part -> fetch.put(part._1().topicPartition(), part._2()));
             sync(fetch);
+            rules.confirmations().confirmLed(fetch, this::leads);
         }
         super.fetchMessages(params, asked, quota, respond);
+    }
+
+    private boolean leads(TopicPartition name, int epoch) {
+        return onlinePartition(name).exists(partition -> partition.getLeaderEpoch() == epoch && partition.isLeader());
     }
 
     private void sync(Map<TopicPartition, FetchRequest.PartitionData> fetch) {
@@ -246,6 +252,10 @@ final class SyncedReplication extends ReplicaManager {
         private final Cache<TopicPartition, String> outOfRoom = CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofSeconds(2))
                 .build();
+        /** Their leader couldn't confirm them, usually since it hasn't yet heard that it leads. */
+        private final Cache<TopicPartition, Short> unconfirmed = CacheBuilder.newBuilder()
+                .expireAfterWrite(Duration.ofMillis(config().replicaFetchBackoffMs()))
+                .build();
 
         Leader(LogContext context, BrokerBlockingSender sender, ReplicaQuota quota) {
             super(
@@ -267,8 +277,10 @@ final class SyncedReplication extends ReplicaManager {
         @Override
         public ResultWithPartitions<Optional<ReplicaFetch>> buildFetch(
                 Map<TopicPartition, PartitionFetchState> states) {
-            ResultWithPartitions<Optional<ReplicaFetch>> built =
-                    super.buildFetch(Maps.filterKeys(states, partition -> outOfRoom.getIfPresent(partition) == null));
+            ResultWithPartitions<Optional<ReplicaFetch>> built = super.buildFetch(Maps.filterKeys(
+                    states,
+                    partition ->
+                            outOfRoom.getIfPresent(partition) == null && unconfirmed.getIfPresent(partition) == null));
             next = built.result().map(ReplicaFetch::partitionData).orElse(Map.of());
             return built;
         }
@@ -277,18 +289,28 @@ final class SyncedReplication extends ReplicaManager {
         public Map<TopicPartition, FetchResponseData.PartitionData> fetch(FetchRequest.Builder request) {
             try {
                 sync(next);
+                Map<TopicPartition, Short> failed = rules.confirmations().confirmWith(this, next);
+                if (!failed.isEmpty()) {
+                    unconfirmed.putAll(failed);
+                    fetchSessionHandler().handleError(new NotLeaderOrFollowerException("It must first confirm a copy"));
+                    return Map.of();
+                }
             } catch (RuntimeException failure) {
                 // The session counts on this request having been sent.
                 fetchSessionHandler().handleError(failure);
                 throw failure;
             }
             Map<TopicPartition, FetchResponseData.PartitionData> answers = super.fetch(request);
+            Map<TopicPartition, Integer> dropping = new HashMap<>();
             answers.forEach((partition, answer) -> {
                 FetchRequest.PartitionData asked = next.get(partition);
                 if (asked != null && KafkaFiles.isGuarded(partition)) {
                     logManager()
                             .getLog(partition)
                             .ifPresent(log -> Continuity.enforce(asked, answer, rules.savedEnd(log)));
+                    asked.lastFetchedEpoch
+                            .filter(_ -> FetchResponse.isDivergingEpoch(answer))
+                            .ifPresent(epoch -> dropping.put(partition, epoch));
                 }
                 int bytes = FetchResponse.recordsSize(answer);
                 if (bytes > 0) {
@@ -298,6 +320,7 @@ final class SyncedReplication extends ReplicaManager {
                     });
                 }
             });
+            rules.confirmations().confirm(dropping);
             return answers;
         }
     }

@@ -50,14 +50,16 @@ final class Syncer {
         running.forEach(CompletableFuture::join);
     }
 
-    /** What is appended afterwards reuses offsets that were on disk. */
+    /** What is appended afterwards reuses offsets that were on disk. The next sync puts the cut itself there. */
     void truncating(UnifiedLog log, Runnable truncation) {
         Mark mark = marks.computeIfAbsent(log, Mark::new);
         synchronized (mark) {
+            long before = log.logEndOffset();
             try {
                 truncation.run();
             } finally {
-                mark.end = Math.min(mark.end, log.logEndOffset());
+                long end = log.logEndOffset();
+                mark.end = Math.min(mark.end, end < before ? end - 1 : end);
                 mark.namedSegment = -1;
             }
         }
@@ -70,7 +72,7 @@ final class Syncer {
                 return;
             }
             try {
-                List<LogSegment> segments = log.logSegments(mark.end, end);
+                List<LogSegment> segments = log.logSegments(mark.end, end + 1);
                 for (LogSegment segment : segments) {
                     segment.log().flush();
                 }

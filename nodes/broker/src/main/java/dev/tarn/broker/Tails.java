@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves the ends of a starting node's copies. The stamp is a moment older than the last append, so it can't show that
  * the disk has kept that. But every other holder has every saved record too. So a holder takes what the others have
- * beyond its own end, saved or not, before Kafka may elect it.
+ * beyond its own end, saved or not, before Kafka may elect it. Where two have parted, {@link Confirmations} say which counts.
  */
 final class Tails {
     private static final int AT_A_TIME = 16;
@@ -41,6 +42,8 @@ final class Tails {
     private final Supplier<Placement> placement;
     private final Repairs repairs;
     private final Set<TopicPartition> proven = new HashSet<>();
+    /** A copy that is the same as another has been confirmed with it. */
+    private final Map<TopicPartition, Integer> inherited = new ConcurrentHashMap<>();
 
     Tails(NodeParts node, Supplier<Placement> placement, Repairs repairs) {
         this.node = node;
@@ -124,6 +127,7 @@ final class Tails {
         } catch (ExecutionException failure) {
             throw new IOException("Can't take the end of a copy from another", failure.getCause());
         }
+        node.confirmations().confirm(inherited);
         return reports;
     }
 
@@ -131,11 +135,12 @@ final class Tails {
     private boolean compare(Copy copy, Map<NodeConfig, DiskReport> reports) throws IOException, InterruptedException {
         boolean compared = false;
         for (NodeConfig holder : otherHolders(copy)) {
-            Optional<Tail> theirs = Optional.ofNullable(reports.get(holder))
-                    .filter(Judge::isSound)
-                    .flatMap(report -> Tail.in(report, copy.partition()));
+            DiskReport report = reports.getOrDefault(holder, DiskReport.getDefaultInstance());
+            Optional<Tail> theirs = Tail.in(report, copy.partition()).filter(_ -> Judge.isSound(report));
             if (theirs.isPresent()) {
-                if (node.copies().tail(copy.partition()).isBehind(theirs.get()) && !take(copy, holder)) {
+                int confirmed =
+                        report.getConfirmedEpochsOrDefault(copy.partition().toString(), Tail.NO_EPOCH);
+                if (!catchUp(copy, holder, theirs.get(), confirmed)) {
                     return false;
                 }
                 compared = true;
@@ -144,7 +149,31 @@ final class Tails {
         return compared;
     }
 
-    private boolean take(Copy copy, NodeConfig holder) throws IOException, InterruptedException {
+    private boolean catchUp(Copy copy, NodeConfig holder, Tail theirs, int confirmed)
+            throws IOException, InterruptedException {
+        TopicPartition partition = copy.partition();
+        Tail own = node.copies().tail(partition);
+        int lead = Math.max(own.epoch(), node.confirmations().of(partition)) - Math.max(theirs.epoch(), confirmed);
+        if ((own.isBehind(theirs) || (lead < 0 && !has(partition, own, theirs))) && !take(copy, holder, lead > 0)) {
+            return false;
+        }
+        if (node.copies().tail(partition).equals(theirs)) {
+            inherited.merge(partition, confirmed, Math::max);
+        }
+        return true;
+    }
+
+    private boolean has(TopicPartition partition, Tail own, Tail theirs) throws IOException {
+        if (theirs.end() > own.end()) {
+            return false;
+        }
+        int epoch = node.files().copy(partition).epochAt(theirs.end() - 1);
+        return epoch == theirs.epoch() || epoch == Tail.NO_EPOCH || theirs.epoch() == Tail.NO_EPOCH;
+    }
+
+    /** @param confirmedLater this copy was, and so stays as it is if the two have parted */
+    private boolean take(Copy copy, NodeConfig holder, boolean confirmedLater)
+            throws IOException, InterruptedException {
         Tail own = node.copies().tail(copy.partition());
         Optional<CopyPart> next = Repairs.read(node, holder, copy, own.end());
         if (next.isEmpty() || !next.get().getWhole()) {
@@ -158,6 +187,11 @@ final class Tails {
                 node.copies().inspect(copy.partition());
                 return whole;
             }
+        }
+        if (confirmedLater
+                && own.epoch() != Tail.NO_EPOCH
+                && own.end() > next.get().getStart()) {
+            return true;
         }
         // The histories have parted. If that is among saved records, the broker refuses to follow, and says so.
         long savedEnd =
