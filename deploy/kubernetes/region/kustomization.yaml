@@ -2,3 +2,4 @@ resources: [nodes.yaml, zone-a, zone-b, zone-c]
 patches:
   - path: every-node.yaml
     target: {kind: StatefulSet}
+  - path: gateway-keys.yaml

@@ -71,8 +71,9 @@ public final class Access {
     /** The holder of a certificate that TLS has verified. Empty if it has been withdrawn. */
     public Optional<Caller> withSubject(String distinguishedName) {
         return Subject.parse(distinguishedName)
-                .map(subject ->
-                        subject.isNode() ? new Caller(subject.name(), true, Rights.ALL) : bySubject.get(subject));
+                .map(subject -> subject.isNode()
+                        ? new Caller(subject.name(), !subject.isGateway(), Rights.ALL)
+                        : bySubject.get(subject));
     }
 
     public Optional<Caller> withPassword(String password) {

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.config.SecurityConfig;
 import dev.tarn.security.Access.Credential;
 import dev.tarn.security.Access.User;
@@ -67,7 +68,7 @@ public final class Authority {
         }
     }
 
-    /** Makes what is missing: the authority, the first user, and for each node a certificate with its names. */
+    /** Makes what is missing: the authority, the first user, and for each node a certificate with its names and rights. */
     public void init() throws IOException, GeneralSecurityException {
         if (!Files.exists(folder.trusted())) {
             addAuthority("");
@@ -78,11 +79,17 @@ public final class Authority {
         for (NodeConfig node : cluster.nodes()) {
             Path file = folder.identity(node.name(), true);
             if (!Files.exists(file)
-                    || !Certificates.covers(
-                            Pem.certificates(Files.readString(file)).get(0), hosts(node))) {
+                    || !fits(Pem.certificates(Files.readString(file)).get(0), node)) {
                 issueToNode(node, USUAL_LIFE);
             }
         }
+    }
+
+    private static boolean fits(X509Certificate certificate, NodeConfig node) throws GeneralSecurityException {
+        boolean gateway = Subject.parse(certificate.getSubjectX500Principal().getName())
+                .filter(Subject::isGateway)
+                .isPresent();
+        return gateway == (node.role() == Role.GATEWAY) && Certificates.covers(certificate, hosts(node));
     }
 
     public Access access() throws IOException {
@@ -174,7 +181,7 @@ public final class Authority {
     }
 
     private void issueToNode(NodeConfig node, Duration life) throws IOException, GeneralSecurityException {
-        Subject subject = new Subject(node.name(), true, Certificates.randomHex(ID_BYTES));
+        Subject subject = Subject.of(node, Certificates.randomHex(ID_BYTES));
         SecurityFolder.write(
                 folder.identity(node.name(), true),
                 Certificates.issue(signer(), subject, hosts(node), life).toPem());

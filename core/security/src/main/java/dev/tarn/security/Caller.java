@@ -3,7 +3,7 @@ package dev.tarn.security;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 
-/** A node or a user that has proved who it is. A node may do anything. */
+/** A node or a user that has proved who it is. A node may do anything. A gateway counts as a user with all rights. */
 public record Caller(String name, boolean isNode, Rights rights) {
     /** On a plain cluster. */
     public static final Caller ANYONE = new Caller("anyone", false, Rights.ALL);
@@ -23,7 +23,8 @@ public record Caller(String name, boolean isNode, Rights rights) {
     /** Throws FORBIDDEN. */
     public void requireNode() {
         if (!isNode) {
-            throw new TarnException(ErrorCode.FORBIDDEN, "Only a node may make this call, and " + name + " is a user");
+            throw new TarnException(
+                    ErrorCode.FORBIDDEN, "Only a node may make this call, and " + name + " is a user or a gateway");
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tarn.security;
 
+import dev.tarn.protocol.config.NodeConfig;
+import dev.tarn.protocol.config.Role;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,6 +14,17 @@ import javax.security.auth.x500.X500Principal;
  */
 record Subject(String name, boolean isNode, String credential) {
     private static final Pattern TEXT = Pattern.compile("CN=([\\w.-]+),OU=(node|user),UID=([0-9a-f]+)");
+
+    /** A gateway's credential is a byte longer than other nodes'. Earlier releases would refuse a unit of its own. */
+    private static final Pattern GATEWAY = Pattern.compile("[0-9a-f]{16}00");
+
+    static Subject of(NodeConfig node, String id) {
+        return new Subject(node.name(), true, node.role() == Role.GATEWAY ? id + "00" : id);
+    }
+
+    boolean isGateway() {
+        return isNode && GATEWAY.matcher(credential).matches();
+    }
 
     /** From the form that {@link X500Principal#getName()} gives. */
     static Optional<Subject> parse(String distinguishedName) {

@@ -5,12 +5,16 @@ import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Endpoint;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.server.authorizer.AclCreateResult;
 import org.apache.kafka.server.authorizer.AclDeleteResult;
 import org.apache.kafka.server.authorizer.Action;
@@ -25,15 +29,26 @@ public final class LogAuthorizer implements Authorizer {
     /** Static, because Kafka makes its authorizers from a class name. A process runs one log node. */
     private static volatile @Nullable LogRights installed;
 
+    /** Kafka asks for the right to append on the thread that then appends, but doesn't hand the caller on. */
+    private static final ThreadLocal<Boolean> USER_APPENDS = ThreadLocal.withInitial(() -> false);
+
     private final LogRights rights = Objects.requireNonNull(installed);
 
     static void install(LogRights rights) {
         installed = rights;
     }
 
+    /** Why the caller that this thread serves may not append these records, if there is a reason. */
+    static Optional<String> objection(TopicPartition partition, MemoryRecords records) {
+        return Optional.ofNullable(installed)
+                .filter(_ -> USER_APPENDS.get())
+                .flatMap(rights -> rights.objection(partition, records));
+    }
+
     @Override
     public List<AuthorizationResult> authorize(AuthorizableRequestContext request, List<Action> actions) {
         Caller caller = rights.caller(request).orElse(null);
+        USER_APPENDS.set(request.requestType() == ApiKeys.PRODUCE.id && (caller == null || !caller.isNode()));
         return actions.stream()
                 .map(action -> rights.allow(caller, request, action)
                         ? AuthorizationResult.ALLOWED

@@ -11,9 +11,11 @@ import dev.tarn.security.Right;
 import dev.tarn.security.Rights;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.server.authorizer.Action;
@@ -47,6 +49,11 @@ record LogRights(Keyring keyring, KafkaLayout layout, Supplier<ClusterState> sta
             case WRITE -> request.requestType() == ApiKeys.PRODUCE.id && allow(caller, Right.WRITE, resource.name());
             default -> false;
         };
+    }
+
+    /** For a user who has the right to append there. */
+    Optional<String> objection(TopicPartition partition, MemoryRecords records) {
+        return layout.parse(partition.topic()).flatMap(topic -> UserAppends.objection(state.get(), topic, records));
     }
 
     private boolean allow(Caller caller, Right right, String topicName) {

@@ -168,7 +168,8 @@ final class SyncedReplication extends ReplicaManager {
         CollectionConverters.asJava(asked)
                 .forEach((partition, records) -> Optional.of(partition.topicPartition())
                         .filter(name -> onlinePartition(name).exists(Partition::isLeader))
-                        .flatMap(name -> rules.takeRoom(name, records.sizeInBytes(), true))
+                        .flatMap(name -> LogAuthorizer.objection(name, records)
+                                .or(() -> rules.takeRoom(name, records.sizeInBytes(), true)))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(

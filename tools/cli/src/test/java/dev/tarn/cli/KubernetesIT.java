@@ -147,8 +147,9 @@ class KubernetesIT {
 
     private static void fill(JsonNode volume, Path mount) throws IOException {
         Files.createDirectories(mount);
-        if (volume.at("/secret/secretName").asText().equals("tarn-keys")) {
-            run(new ProcessBuilder("cp", "-Rp", dir + "/common/security/nodes/.", mount.toString()));
+        if (volume.at("/secret/secretName").asText().equals("tarn-gateway-keys")) {
+            run(new ProcessBuilder(
+                    "sh", "-c", "cp -p \"$0\"/*-gateway-* \"$1\"", dir + "/common/security/nodes", mount.toString()));
         }
         for (JsonNode source : volume.at("/projected/sources")) {
             JsonNode data = OBJECTS.stream()

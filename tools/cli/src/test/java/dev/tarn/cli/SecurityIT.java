@@ -20,6 +20,7 @@ import dev.tarn.net.NettyTransport;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.FetchBase;
 import dev.tarn.proto.FetchCoding;
 import dev.tarn.proto.FetchStream;
@@ -31,6 +32,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.records.StreamRecords;
 import dev.tarn.security.Keyring;
 import dev.tarn.store.FeedChunk;
 import dev.tarn.testing.TestCluster;
@@ -205,6 +207,40 @@ class SecurityIT {
     }
 
     @Test
+    void onlyAServersHeartbeatExpiresValues() {
+        byte[] forged = StreamRecords.HEARTBEAT.toBuilder()
+                .setExpiry(ExpiryLimit.newBuilder().setUntilMs(Long.MAX_VALUE))
+                .build()
+                .toByteArray();
+        try (TarnClient owner = connect("owner");
+                Log writer = new KafkaLog(as("writer"), "east");
+                Log server = new KafkaLog(asNode(Role.SERVER), "east")) {
+            DatasetSpec spec = spec("ads.brief").toBuilder().setTtlMs(60_000).build();
+            Topic stream = Topic.stream(owner.admin().createDataset(spec, null).join());
+            put(owner, "ads.brief").join();
+            assertThat(failureOf(writer.append(stream, 0, forged)))
+                    .hasStackTraceContaining("Only a server may say up to what time values expire");
+            assertThat(server.append(stream, 0, forged)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    void aGatewayCantActAsAnotherNode() {
+        try (Log log = new KafkaLog(asNode(Role.GATEWAY), "east");
+                KafkaLogAdmin topics = new KafkaLogAdmin(asNode(Role.GATEWAY));
+                NettyTransport calls = new NettyTransport(asNode(Role.GATEWAY), 1)) {
+            assertForbidden(log.open(Topic.CONTROL, 0, 0, LogRecord.NO_EPOCH).next());
+            assertForbidden(topics.trim(Topic.stream(adsId), List.of(1L)));
+            assertForbidden(call(
+                    calls,
+                    node(Role.CONTROLLER).address(),
+                    Call.newBuilder()
+                            .setReport(ServerReport.getDefaultInstance())
+                            .build()));
+        }
+    }
+
+    @Test
     void httpNeedsAPasswordAndTheRight() throws Exception {
         String write = "{\"writes\":[{\"key\":\"h\",\"value\":\"dg==\"}]}";
         String basic = Base64.getEncoder().encodeToString(("reader:" + password("reader")).getBytes(UTF_8));
@@ -319,6 +355,10 @@ class SecurityIT {
 
     private static ClusterConfig as(String user) {
         return cluster.config().asUser(user);
+    }
+
+    private static ClusterConfig asNode(Role role) {
+        return cluster.config().asNode(node(role).name());
     }
 
     private static TarnClient connect(String user) {
