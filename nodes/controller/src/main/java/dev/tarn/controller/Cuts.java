@@ -15,7 +15,6 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -185,6 +184,11 @@ final class Cuts {
             checkPast(timeMs, nowMs);
             return CompletableFuture.completedFuture(survey.ends.offsets());
         }
+        if (cluster.kafka() != null && !begin.hasCheckpointOf()) {
+            throw inDoubt(
+                    timeMs,
+                    "an existing Kafka stamps writes by its brokers' clocks, and nothing shows whether those were right");
+        }
         checkAgreement(survey, timeMs);
         CompletableFuture<List<Long>> from = find(survey, begin, timeMs, -SLACK_MS);
         // A checkpoint holds exactly what lies below its cut, wherever that is. Opaque values take no additions.
@@ -241,14 +245,8 @@ final class Cuts {
         }
     }
 
-    private void checkAgreement(Survey survey, long timeMs) {
-        List<ClockReading> clocks = new ArrayList<>(survey.clocks());
-        if (cluster.kafka() != null
-                && survey.ends.clocks().size() < cluster.regions().size()) {
-            // One broker may have stamped all of them, and nothing else watches its clock.
-            long beforeMs = loop.nowMs();
-            clocks.add(ClockReading.of(world.wallClock().millis(), beforeMs, loop.nowMs()));
-        }
+    private static void checkAgreement(Survey survey, long timeMs) {
+        List<ClockReading> clocks = survey.clocks();
         long apartMs = Collections.max(clocks, Comparator.comparingLong(clock -> clock.offsetMs() - clock.errorMs()))
                 .distanceMs(
                         Collections.min(clocks, Comparator.comparingLong(clock -> clock.offsetMs() + clock.errorMs())));

@@ -75,6 +75,13 @@ class ExistingKafkaIT {
                                     .at("/values/0/n")
                                     .asInt()
                             == 7);
+            String pushed = "{\"id\":2,\"n\":8}\n";
+            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "1h")
+                            .toString())
+                    .contains("nothing shows whether those were right");
+            assertThat(tarn.runWithInput(pushed, "push", "rows", "-", "--as-of", "now")
+                            .exitCode())
+                    .isZero();
             String control = new KafkaLayout(tarn.config()).name(Topic.CONTROL);
             assertThat(admin.describeTopics(List.of(control))
                             .allTopicNames()
