@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.broker.Timekeeping.Heard;
 import dev.tarn.log.ClockReading;
+import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Nothing;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -54,6 +56,7 @@ final class Timekeeper implements AutoCloseable {
             Thread.ofPlatform().name("tarn-log-clock").daemon().factory());
     private final CompletableFuture<SteeredTime> time = new CompletableFuture<>();
     private volatile ClockReport standing;
+    private volatile Optional<Long> keptOffsetMs;
     private volatile @Nullable Long wantedSinceMs;
     // Only the thread touches these.
     private final Map<NodeConfig, Heard> earlier = new HashMap<>();
@@ -64,8 +67,9 @@ final class Timekeeper implements AutoCloseable {
         this.self = self;
         this.roster = roster;
         file = Path.of(self.dir(), "clock.gz");
-        keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, read(file));
+        keeping = new Timekeeping(roster::majority, Timekeeper::monotonicMs, resumed(read(file)));
         standing = keeping.report();
+        keptOffsetMs = keeping.keptOffsetMs();
     }
 
     void start(Transport transport, MeterRegistry metrics) {
@@ -88,6 +92,7 @@ final class Timekeeper implements AutoCloseable {
     ClockReport report() {
         boolean set = time.isDone();
         ClockReport.Builder report = standing.toBuilder().setWallMs(System.currentTimeMillis());
+        keptOffsetMs.ifPresent(offsetMs -> report.setKeptMs(monotonicMs() + offsetMs));
         return (set ? report.setLogMs(time.join().milliseconds()) : report).build();
     }
 
@@ -107,6 +112,7 @@ final class Timekeeper implements AutoCloseable {
             }
             boolean changed = !standing.equals(keeping.report());
             standing = keeping.report();
+            keptOffsetMs = keeping.keptOffsetMs();
             keeping.time().ifPresent(time::complete);
             if (time.isDone() && (changed || monotonicMs() - savedMs >= SAVE_MS)) {
                 save();
@@ -202,11 +208,38 @@ final class Timekeeper implements AutoCloseable {
         }
     }
 
+    /** The kernel's uptime goes on between processes, and through a suspension, whatever the wall clock is set to. */
+    private static ClockReport resumed(ClockReport saved) {
+        ClockReport now = withUptime(ClockReport.getDefaultInstance());
+        long downMs = now.getUptimeMs() - saved.getUptimeMs();
+        return saved.hasKeptMs()
+                        && !now.getBootId().isEmpty()
+                        && now.getBootId().equals(saved.getBootId())
+                        && downMs >= 0
+                ? saved.toBuilder().setKeptMs(saved.getKeptMs() + downMs).build()
+                : saved.toBuilder().clearKeptMs().build();
+    }
+
+    private static ClockReport withUptime(ClockReport report) {
+        OptionalLong uptimeNanos = ElapsedClock.uptimeNanos();
+        try {
+            return uptimeNanos.isEmpty()
+                    ? report
+                    : report.toBuilder()
+                            .setUptimeMs(TimeUnit.NANOSECONDS.toMillis(uptimeNanos.getAsLong()))
+                            .setBootId(Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+                                    .strip())
+                            .build();
+        } catch (IOException hidden) {
+            return report;
+        }
+    }
+
     private void save() throws IOException {
         savedMs = monotonicMs();
         Path next = file.resolveSibling(file.getFileName() + ".next");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(next))) {
-            report().writeTo(out);
+            withUptime(report()).writeTo(out);
         }
         Utils.flushFileIfExists(next);
         Utils.atomicMoveWithFallback(next, file);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><b>Unset</b>, until a majority of regions answers. It then takes the log's time from a node that runs, or else
- *       the time on which a majority's wall clocks agree, and is confirmed. With neither, it guesses, and is in doubt.
+ *       the time on which a majority's wall clocks agree, and is confirmed. But a machine that has stayed up has kept the time,
+ *       and if the wall clocks differ from that, it goes on from there in doubt. With none of these, it guesses.
  *   <li><b>Confirmed</b>: it follows the majority within {@link #TOLERANCE_MS}, and runs on by itself without one.
  *   <li><b>In doubt</b>: the majority differs, or there has been none. If the majority comes round, the times were right
  *       all along. Otherwise the time is corrected, and the span in doubt is kept, so that no cut by time falls in it.
@@ -37,13 +38,22 @@ final class Timekeeping {
 
     private static final long EXACT_MS = 200;
     private static final int DOUBTS_KEPT = 64;
+    private static final String NO_MAJORITY = "no majority of regions had clocks that agreed";
+    private static final String OTHER_TIME = "most regions' clocks differed from the log's";
 
     /** What one log node answered, this one included. A node of an older release has no reading. */
     record Heard(
             String region,
             @Nullable ClockReading wall,
             @Nullable ClockReading log,
-            ClockReport report) {}
+            ClockReport report) {
+        Optional<ClockReading> kept() {
+            return Optional.ofNullable(wall)
+                    .filter(_ -> report.hasKeptMs())
+                    .map(read -> new ClockReading(
+                            read.offsetMs() + report.getKeptMs() - report.getWallMs(), read.errorMs()));
+        }
+    }
 
     private final IntSupplier majority;
     private final LongSupplier monotonicMs;
@@ -54,12 +64,16 @@ final class Timekeeping {
     private boolean corrected;
     private long confirmedAtMs;
     private boolean everConfirmed;
+    private @Nullable Long resumedOffsetMs;
+    private long setMs;
 
-    /** @param saved this node's last report before it started */
+    /** @param saved this node's last report before it started, with the time that its machine has kept until now, if any */
     Timekeeping(IntSupplier majority, LongSupplier monotonicMs, ClockReport saved) {
         this.majority = majority;
         this.monotonicMs = monotonicMs;
         floorMs = Math.max(saved.getFloorMs(), saved.getLogMs());
+        resumedOffsetMs = saved.hasKeptMs() ? saved.getKeptMs() - monotonicMs.getAsLong() : null;
+        setMs = saved.hasSetMs() ? saved.getSetMs() : floorMs;
         past = saved.getDoubtsList().stream().filter(ClockDoubt::hasUntilMs).toList();
         open = saved.getDoubtsList().stream()
                 .filter(doubt -> !doubt.hasUntilMs())
@@ -71,10 +85,18 @@ final class Timekeeping {
         return Optional.ofNullable(time);
     }
 
-    /** All but the two times, which the caller adds when it answers. */
+    /** How far ahead of the monotonic clock the time is that was last confirmed, until it is corrected. */
+    Optional<Long> keptOffsetMs() {
+        return time == null
+                ? Optional.ofNullable(resumedOffsetMs)
+                : Optional.of(time.offsetMs()).filter(_ -> everConfirmed && !corrected);
+    }
+
+    /** All but the times that run, which the caller adds when it answers. */
     ClockReport report() {
         ClockReport.Builder report = ClockReport.newBuilder()
                 .setFloorMs(floorMs)
+                .setSetMs(setMs)
                 .setConfirmed(time != null && open == null)
                 .addAllDoubts(past);
         return (open == null ? report : report.addDoubts(open)).build();
@@ -96,15 +118,33 @@ final class Timekeeping {
             return;
         }
         long floor = heard.stream().mapToLong(node -> node.report.getFloorMs()).reduce(floorMs, Math::max);
+        List<ClockReading> kept =
+                heard.stream().flatMap(node -> node.kept().stream()).toList();
+        boolean resumes = running.isEmpty()
+                && !kept.isEmpty()
+                && kept.stream()
+                        .noneMatch(own -> agreed.filter(wall -> wall.distanceMs(own) <= TOLERANCE_MS)
+                                .isPresent());
         SteeredTime started = new SteeredTime(
-                monotonicMs, agreed.map(found -> mostExact(found, heard)).orElseGet(() -> guess(heard, floor)));
+                monotonicMs,
+                resumes
+                        ? ClockReading.median(kept).offsetMs()
+                        : agreed.map(found -> mostExact(found, heard)).orElseGet(() -> guess(heard, floor)));
         long nowMs = started.milliseconds();
         time = started;
+        setMs = heard.stream()
+                .filter(node -> node.report.hasKeptMs() && node.report.hasSetMs())
+                .mapToLong(node -> node.report.getSetMs())
+                .min()
+                // A new log has no floor, and no record from before its first time either.
+                .orElse(Math.min(nowMs, floor));
         // Nothing can now tell whether the times of an earlier run were right.
         closeDoubt(nowMs);
-        if (agreed.isEmpty()) {
-            // A new log has no floor, and no record from before its first time either.
-            open = doubt(Math.min(nowMs, floor), "no majority of regions had clocks that agreed");
+        if (resumes) {
+            confirm(nowMs);
+            open = doubt(nowMs, agreed.isEmpty() ? NO_MAJORITY : OTHER_TIME);
+        } else if (agreed.isEmpty()) {
+            open = doubt(Math.min(nowMs, floor), NO_MAJORITY);
         } else {
             confirm(nowMs);
             if (floor - nowMs > TOLERANCE_MS) {
@@ -151,16 +191,23 @@ final class Timekeeping {
             own.slewTo(wall.nearest(offsetMs));
             if (corrected) {
                 closeDoubt(own.milliseconds());
+                setMs = own.milliseconds();
             }
             open = null;
             confirm(own.milliseconds());
             return;
         }
         if (open == null) {
-            open = doubt(confirmedAtMs, "most regions' clocks differed from the log's");
+            open = doubt(confirmedAtMs, OTHER_TIME);
         }
         boolean outvoted = confirmedLogs(heard).stream().anyMatch(log -> log.distanceMs(wall) <= TOLERANCE_MS);
         if (corrected || !everConfirmed || outvoted || own.milliseconds() - confirmedAtMs > PATIENCE_MS) {
+            if (!corrected && !outvoted) {
+                // The clocks may have been wrong ever since the log took its time from them, and be right only now.
+                open = open.toBuilder()
+                        .setFromMs(Math.min(open.getFromMs(), setMs))
+                        .build();
+            }
             corrected = true;
             own.correctTo(wall.offsetMs());
         }

@@ -44,8 +44,23 @@ class TimekeepingTest {
             this.region = region;
         }
 
+        /** After its machine has started anew. */
         void start() {
-            ClockReport saved = keeping.report().toBuilder().setLogMs(lastMs).build();
+            start(keeping.report());
+        }
+
+        void restartProcess() {
+            start(report());
+        }
+
+        ClockReport report() {
+            ClockReport.Builder report = keeping.report().toBuilder().setWallMs(EPOCH_MS + nowMs + wallErrorMs);
+            keeping.keptOffsetMs().ifPresent(offsetMs -> report.setKeptMs(nowMs - frozenMs + offsetMs));
+            return report.build();
+        }
+
+        private void start(ClockReport last) {
+            ClockReport saved = last.toBuilder().setLogMs(lastMs).build();
             keeping = new Timekeeping(() -> 2, () -> nowMs - frozenMs, saved);
             up = true;
             startedMs = nowMs;
@@ -85,7 +100,7 @@ class TimekeepingTest {
                     node.region,
                     new ClockReading(baseMs + node.wallErrorMs, errorMs),
                     runs ? new ClockReading(baseMs + node.errorMs(), errorMs) : null,
-                    node.keeping.report());
+                    node.report());
         }
     }
 
@@ -155,6 +170,48 @@ class TimekeepingTest {
         run(Timekeeping.PATIENCE_MS + 2 * HOUR_MS + 10_000);
         assertRight(east, central, west);
         assertThat(east.doubts()).singleElement().matches(ClockDoubt::hasUntilMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-40_000, HOUR_MS})
+    void oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks(long errorMs) {
+        startAll();
+        nodes.forEach(node -> node.up = false);
+        run(60_000);
+        nodes.forEach(node -> node.wallErrorMs = errorMs);
+        east.start();
+        central.start();
+        west.restartProcess();
+        run(60_000);
+        central.start();
+        run(60_000);
+        for (Node node : nodes) {
+            assertThat(Math.abs(node.errorMs())).isLessThanOrEqualTo(3 * ERROR_MS);
+            assertThat(node.keeping.report().getConfirmed()).isFalse();
+        }
+        nodes.forEach(node -> node.wallErrorMs = 0);
+        run(2_000);
+        assertRight(east, central, west);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-40_000, 40_000})
+    void aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks(long errorMs) {
+        startAll();
+        long stoppedMs = EPOCH_MS + nowMs;
+        nodes.forEach(node -> node.up = false);
+        run(60_000);
+        nodes.forEach(node -> node.wallErrorMs = errorMs);
+        startAll();
+        run(HOUR_MS);
+        nodes.forEach(Node::restartProcess);
+        run(1_000);
+        nodes.forEach(node -> node.wallErrorMs = 0);
+        run(2 * Timekeeping.PATIENCE_MS);
+        assertRight(east, central, west);
+        assertThat(east.doubts())
+                .singleElement()
+                .satisfies(doubt -> assertThat(doubt.getFromMs()).isBetween(stoppedMs - 1_000, stoppedMs + 1_000));
     }
 
     @Test
