@@ -1,0 +1,24 @@
+# O9: a writer could append past the client, and a gateway had a node's rights
+
+**Found by** a tester, a model: report review.md, by reading.
+
+**How it showed.** A user's certificate lets it append to its datasets' topics with Kafka's own producer. It could go on writing to a dataset that
+took no writes, fill a sealed push's topic, which no controller aborts, spoil a checkpoint, and send the heartbeats by which values expire. A gateway's key,
+which sits nearest to the users, could read and write the control log, and trim or delete any topic.
+
+**Cause.** Only the client kept those rules, and certificates told nodes from users but not one node from another.
+
+**Fix.** The leader checks each append of a user (`UserAppends`). It refuses writes to a dataset that takes none, blocks of a sealed push or
+a checkpoint, any record with a limit for expiry, and compressed batches, which would hide those. A plain heartbeat is still taken, since `tarn cut` is
+one. A gateway's certificate is marked, and counts as a user with all rights. On Kubernetes its pods get only gateways' keys.
+
+**Options.** A unit of its own in the certificate, or a list in `access.json`, would be refused by nodes of earlier releases, so the mark is the
+length of the credential. The cluster file's roles would miss a gateway that was added since a node started. A gateway can't have less than all
+datasets: its users show passwords, which no other node sees.
+
+**Left.** Writes have no quota, through the client or past it. A writer can use the log's room up, though it can't end a node
+([H9](H9-log-fills-up.md)). A gateway's older certificate keeps its rights until the next rotation. A plain cluster has no users.
+
+**Cost.** On a secure cluster the leader parses each user's record of a dataset with a time to live. That was not timed.
+
+**Test.** `SecurityIT.onlyAServersHeartbeatExpiresValues` and `aGatewayCantActAsAnotherNode`, which fail without the fix, and `UserAppendsTest`.
