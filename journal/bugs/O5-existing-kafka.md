@@ -1,0 +1,28 @@
+# O5: an existing Kafka can lose saved writes, and its clocks moved a cut
+
+**Found by** a tester, a model: report review.md, from the manual's own exceptions.
+
+## The cut (fixed)
+
+**How it showed.** One of three stock brokers had its clock 5 s slow for half a minute. A later push as of a time in the middle of that went
+live, and hid 10 of 30 writes that were saved after its time.
+
+**Cause.** Such a broker stamps records by its wall clock. The controller compared the clocks as they were at the push, and looked for
+disorder near the cut. An error that began and ended far from the cut shows in neither.
+
+**Fix.** Nothing can prove such a cut, so on an existing Kafka a dataset that has taken streamed writes refuses a push as of a time, an age or
+its rewind, and names `tarn cut`. Checkpoints go on, since they are exact wherever their cut lies.
+
+**Options.** Heartbeats could carry their server's wall clock as a witness. But a heartbeat is stamped at some unknown time after it is sent, no server may have
+been up then, and the servers' clocks would need a vote of their own.
+
+**Cost.** Such pushes need a cut. The changelog has the step.
+
+**Test.** `ExistingKafkaIT.holdsTheLogAndAWeakenedSettingIsPutBack` expects the refusal.
+
+## Saved (no fix)
+
+`OldDiskIT.withoutTheGuardTheyLoseSavedRecords` shows stock brokers lose saved records once one returns on an old disk. It leads or votes, and the others
+truncate on its word. That happens between brokers, before any of Tarn's processes is asked, and no setting or call of Kafka's can forbid it. Tarn would have to
+keep each write a second time, on disks of its own in two regions, which is what its log nodes are. What it can do it does: it sets and restores the topics' settings, and a
+replica that has applied a lost record halts and keeps it for an export.

@@ -1,0 +1,23 @@
+# O6: clocks that were wrong alike set the log's time at a restart
+
+**Found by** a tester, a model: report review.md, from the manual's own exception.
+
+**How it showed.** The log nodes were killed, and started again with two regions' clocks two hours ahead. All 30 values with a time to live of an hour
+vanished, and the status blamed the one clock that was right.
+
+**Cause.** A running log takes a majority of wall clocks for wrong if they leave its monotonic time. A starting one had only the wall clocks. And
+when those were put right later, only the times from then on were held in doubt, though the wrong ones lay before.
+
+**Fix.** A node saves the log's time with the kernel's boot id and uptime, which go on between processes. If any machine that answers has kept the time, and the
+wall clocks differ from it, the log goes on from that time in doubt, just as if it had never stopped. A correction puts every time in doubt since the log last took
+its time from the wall clocks, so no cut by time falls there afterwards.
+
+**What has no fix.** After all machines have restarted, a majority of clocks that are two hours ahead looks just like an outage of two hours, in which values must
+expire. Taking every such outage for doubt would keep expired values readable after each one. A third region's clock that disagrees is no evidence either, since one
+wrong clock must not matter. Nor can anything show clocks that stay wrong alike for good.
+
+**Cost.** After a correction, pushes as of any earlier time since that start are refused. A virtual machine that was frozen while the whole log was down starts
+behind, and is in doubt for 5 minutes. `clock.gz` has four new fields.
+
+**Test.** `TimekeepingTest.oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks` and
+`aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks`.
