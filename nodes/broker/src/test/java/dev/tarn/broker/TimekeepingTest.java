@@ -3,6 +3,7 @@ package dev.tarn.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.broker.Timekeeping.Heard;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
@@ -212,6 +213,17 @@ class TimekeepingTest {
         assertThat(east.doubts())
                 .singleElement()
                 .satisfies(doubt -> assertThat(doubt.getFromMs()).isBetween(stoppedMs - 1_000, stoppedMs + 1_000));
+    }
+
+    @Test
+    @KnownBug(value = "O6", failsWith = "a wrong time is confirmed")
+    void clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted() {
+        startAll();
+        nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
+        startAll();
+        assertThat(east.keeping.report().getConfirmed() && east.errorMs() > Timekeeping.TOLERANCE_MS)
+                .as("a wrong time is confirmed")
+                .isFalse();
     }
 
     @Test
