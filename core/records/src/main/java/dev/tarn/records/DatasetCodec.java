@@ -83,9 +83,13 @@ public final class DatasetCodec {
         return updates;
     }
 
+    public boolean isOrdered() {
+        return !definition.spec.getOrderBy().isEmpty();
+    }
+
     /** The dataset's own. Throws INVALID if it has none. */
     public OrderColumn orderColumn() {
-        if (definition.spec.getOrderBy().isEmpty()) {
+        if (!isOrdered()) {
             throw new Misfit(
                     "Dataset " + definition.spec.getName() + " has no order column, so a delete takes no time");
         }

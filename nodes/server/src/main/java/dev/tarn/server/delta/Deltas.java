@@ -5,13 +5,17 @@ import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Totals;
 import dev.tarn.store.LogClock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Questions about a {@link Delta}, and changes that no write makes. */
 final class Deltas {
@@ -31,6 +35,15 @@ final class Deltas {
     /** Without its data. */
     static Delta.Builder emptied(Delta delta) {
         return delta.toBuilder().clearExpiresAtMs().clearRow().clearChanges().clearSchemaIds();
+    }
+
+    /** Whether the value that the delta reads as tells its order. That of a delete doesn't, even after an addition. */
+    static boolean showsOrder(Delta delta, byte @Nullable [] value, DatasetCodec codec) {
+        return !delta.hasOrder()
+                || (value != null
+                        && codec.orderColumn()
+                                .ofValue(ByteBuffer.wrap(value))
+                                .equals(OptionalLong.of(delta.getOrder())));
     }
 
     private static boolean isOrderedDelete(Delta delta) {

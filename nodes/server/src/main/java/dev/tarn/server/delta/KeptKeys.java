@@ -14,9 +14,7 @@ import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamState;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +67,7 @@ public final class KeptKeys {
         Delta delta = Deltas.hasExpired(found, state.clock()) ? Deltas.expired(found) : found;
         if (!delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
             byte[] value = reader.resolve(entry, state, null, _ -> {}).value();
-            if (value != null && value.length <= Limits.VALUE_BYTES && hasOrderOf(delta, value)) {
+            if (value != null && value.length <= Limits.VALUE_BYTES && Deltas.showsOrder(delta, value, codec)) {
                 return row(value);
             }
             if (value == null && delta.getHidesBase() && delta.getChangesCount() == 0 && !delta.hasOrder()) {
@@ -77,11 +75,6 @@ public final class KeptKeys {
             }
         }
         return inPieces(delta);
-    }
-
-    private boolean hasOrderOf(Delta delta, byte[] value) {
-        return !delta.hasOrder()
-                || codec.orderColumn().ofValue(ByteBuffer.wrap(value)).equals(OptionalLong.of(delta.getOrder()));
     }
 
     private @Nullable KeptKey inPieces(Delta delta) {

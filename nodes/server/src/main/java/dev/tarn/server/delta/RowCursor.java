@@ -146,17 +146,17 @@ public final class RowCursor implements AutoCloseable {
         try {
             byte[] value = reader.resolve(entry, snapshot.stream().state(), null, _ -> {})
                     .value();
-            if (value != null) {
+            if (value != null && !codec.isOrdered()) {
                 return new Row(entry.key(), value, false);
             }
             Delta delta = reader.delta(entry);
             Delta left = Deltas.hasExpired(delta, snapshot.stream().state().clock()) ? Deltas.expired(delta) : delta;
-            if (left.getChangesCount() > 0) {
+            if (value == null && left.getChangesCount() > 0) {
                 unfinished++;
-            } else if (left.hasOrder()) {
+            } else if (!Deltas.showsOrder(left, value, codec)) {
                 orderedDeletes++;
             }
-            return null;
+            return value == null ? null : new Row(entry.key(), value, false);
         } catch (TarnException e) {
             throw e.code() == ErrorCode.TOO_LARGE ? new Oversized(entry, e) : e;
         }

@@ -27,8 +27,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +119,20 @@ class RestoredRowsTest {
 
         assertThat(copy.read(restored, "k").equals(original.read(version, "k"))).isTrue();
         assertThat(copy.read(other, "k")).isNull();
+    }
+
+    @Test
+    void aScanOfRowsCountsTheOrderOfADeleteThatAnAdditionHides() {
+        spec.setOrderBy("t");
+        BareReplica replica = replica();
+        Layers version = replica.serve(Beneath.of(null, 0));
+        BareReplica.Writes writes = replica.under(1);
+        replica.write(writes.delete("k").setOrder(50), writes.add("k", Map.of("needed", 1)));
+        replica.write(writes.set("plain", Map.of("t", 50, "needed", 1)));
+        try (RowCursor rows = replica.writer.snapshot(version)) {
+            assertThat(Stream.generate(rows::next).takeWhile(Objects::nonNull)).hasSize(2);
+            assertThat(rows.orderedDeletes()).isEqualTo(1);
+        }
     }
 
     @Test
