@@ -42,7 +42,7 @@ public final class Planner {
         long machines = hosts.stream().map(Host::machine).distinct().count();
         boolean mixed = machines > 1 && machines < hosts.size();
         Map<String, List<Host>> byZone = hosts.stream()
-                .sorted(Comparator.comparing((Host host) -> mixed ? scatter(host) : 0)
+                .sorted(Comparator.comparingLong((Host host) -> mixed ? scatter(host) : 0)
                         .thenComparing(Host::name))
                 .collect(Collectors.groupingBy(Host::zone, TreeMap::new, Collectors.toList()));
         List<List<Host>> zones = List.copyOf(byZone.values());
