@@ -22,10 +22,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -287,6 +289,10 @@ final class Appender implements AutoCloseable {
                 // The producer calls back inside send() only when it has not queued the record.
                 refusal = failure;
                 return;
+            }
+            if (failure instanceof TimeoutException) {
+                Sequences.startAnew(
+                        Objects.requireNonNull(producer), new TopicPartition(record.topic(), record.partition()));
             }
             if (failure != null && halts && !aborted.getAndSet(true)) {
                 halted = true;
