@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import kafka.cluster.Partition;
-import kafka.server.BrokerBlockingSender;
 import kafka.server.BrokerServer;
 import kafka.server.RemoteLeaderEndPoint;
 import kafka.server.ReplicaFetcherManager;
@@ -232,8 +231,7 @@ final class SyncedReplication extends ReplicaManager {
             public ReplicaFetcherThread createFetcherThread(int number, BrokerEndPoint source) {
                 String name = "ReplicaFetcherThread-" + number + "-" + source.id();
                 LogContext context = new LogContext("[" + name + "] ");
-                BrokerBlockingSender sender =
-                        new BrokerBlockingSender(source, config(), metrics, time, number, name, context);
+                LeaderConnection sender = new LeaderConnection(source, config(), metrics, time, name, context);
                 return new ReplicaFetcherThread(
                         name,
                         new Leader(context, sender, quota),
@@ -258,7 +256,7 @@ final class SyncedReplication extends ReplicaManager {
                 .expireAfterWrite(Duration.ofMillis(config().replicaFetchBackoffMs()))
                 .build();
 
-        Leader(LogContext context, BrokerBlockingSender sender, ReplicaQuota quota) {
+        Leader(LogContext context, LeaderConnection sender, ReplicaQuota quota) {
             super(
                     context.logPrefix(),
                     sender,

@@ -1,0 +1,120 @@
+package dev.tarn.broker;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.Map;
+import kafka.server.BlockingSend;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilders;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.security.JaasContext;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.server.network.BrokerEndPoint;
+
+/**
+ * A follower's connection to its leader, which is given up once no byte has moved for the socket's timeout. Kafka's own
+ * limits only a fetch's whole time, and a limit short enough for a dead connection would starve a slow link.
+ */
+final class LeaderConnection implements BlockingSend {
+    /** The selector looks for silence only when it wakes. */
+    private static final long WAKE_MS = 250;
+
+    private final BrokerEndPoint leader;
+    private final Time time;
+    private final int silenceMs;
+    private final NetworkClient client;
+
+    LeaderConnection(
+            BrokerEndPoint leader, KafkaConfig config, Metrics metrics, Time time, String name, LogContext context) {
+        this.leader = leader;
+        this.time = time;
+        silenceMs = config.replicaSocketTimeoutMs();
+        Selector selector = new Selector(
+                NetworkReceive.UNLIMITED,
+                silenceMs,
+                metrics,
+                time,
+                "replica-fetcher",
+                Map.of("fetcher", name),
+                false,
+                ChannelBuilders.clientChannelBuilder(
+                        config.interBrokerSecurityProtocol(),
+                        JaasContext.Type.SERVER,
+                        config,
+                        config.interBrokerListenerName(),
+                        config.saslMechanismInterBrokerProtocol(),
+                        time,
+                        context),
+                context);
+        client =
+                new NetworkClient(
+                        selector,
+                        new ManualMetadataUpdater(),
+                        name,
+                        1,
+                        0,
+                        0,
+                        Selectable.USE_DEFAULT_BUFFER_SIZE,
+                        config.replicaSocketReceiveBufferBytes(),
+                        config.requestTimeoutMs(),
+                        config.connectionSetupTimeoutMs(),
+                        config.connectionSetupTimeoutMaxMs(),
+                        time,
+                        false,
+                        new ApiVersions(),
+                        context,
+                        MetadataRecoveryStrategy.NONE,
+                        BootstrapConfiguration.DISABLED,
+                        false) {
+                    @Override
+                    public List<ClientResponse> poll(long timeoutMs, long nowMs) {
+                        return super.poll(Math.min(timeoutMs, WAKE_MS), nowMs);
+                    }
+                };
+    }
+
+    @Override
+    public BrokerEndPoint brokerEndPoint() {
+        return leader;
+    }
+
+    @Override
+    public ClientResponse sendRequest(AbstractRequest.Builder<? extends AbstractRequest> request) {
+        Node node = new Node(leader.id(), leader.host(), leader.port());
+        try {
+            if (!NetworkClientUtils.awaitReady(client, node, time, silenceMs)) {
+                throw new SocketTimeoutException("Failed to connect within " + silenceMs + " ms");
+            }
+            return NetworkClientUtils.sendAndReceive(
+                    client, client.newClientRequest(node.idString(), request, time.milliseconds(), true), time);
+        } catch (IOException | RuntimeException failure) {
+            client.close(node.idString());
+            throw new KafkaException(failure.getMessage(), failure);
+        }
+    }
+
+    @Override
+    public void initiateClose() {
+        client.initiateClose();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}
