@@ -43,8 +43,12 @@ final class ConnectionLimit {
 
     /** Closes the idlest connections until a quarter of the limit is free. */
     static void makeRoom(SocketServer server, int limit) {
+        closeDownTo(limit - limit / 4, server, limit);
+    }
+
+    static synchronized void closeDownTo(int left, SocketServer server, int limit) {
         ConnectionQuotas quotas = server.connectionQuotas();
-        quotas.updateBrokerMaxConnections(limit - limit / 4);
+        quotas.updateBrokerMaxConnections(left);
         server.dataPlaneAcceptors().forEach((endpoint, acceptor) -> {
             ListenerName listener = ListenerName.normalised(endpoint.listener());
             // Each network thread closes one when it wakes.

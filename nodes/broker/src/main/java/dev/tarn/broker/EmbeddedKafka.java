@@ -114,12 +114,32 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public void resign(int epoch) {
-        raft().ifPresent(raft -> raft.resign(epoch));
+        quorum().ifPresent(quorum -> quorum.resign(epoch));
     }
 
     @Override
     public long bytesHeld() {
         return logs().orElse(List.of()).stream().mapToLong(UnifiedLog::size).sum();
+    }
+
+    @Override
+    public Map<TopicPartition, Lead> leads() {
+        return logs().orElse(List.of()).stream()
+                .flatMap(log -> hosted(log.topicPartition()).filter(Partition::isLeader).stream()
+                        .map(led -> Map.entry(log.topicPartition(), lead(log, led))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
+    }
+
+    private static Lead lead(UnifiedLog log, Partition led) {
+        long saved = log.highWatermark();
+        return new Lead(
+                saved, log.logEndOffset() > saved && led.inSyncReplicaIds().size() >= log.config().minInSyncReplicas);
+    }
+
+    @Override
+    public void hangUp() {
+        loadedBroker()
+                .ifPresent(loaded -> ConnectionLimit.closeDownTo(0, loaded.socketServer(), ConnectionLimit.FOR_BROKER));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,7 @@ import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.raft.ReplicaKey;
@@ -38,6 +40,9 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
     private static final ListenerName LISTENER = ListenerName.normalised(BrokerSettings.QUORUM_LISTENER);
     private static final TopicPartition METADATA = Topic.CLUSTER_METADATA_TOPIC_PARTITION;
     private static final int CHANGE_TIMEOUT_MS = 2_000;
+
+    /** The others miss a leader within 2 s. */
+    private static final long STAND_BACK_MS = 2_500;
 
     /** A follower fetches at least twice a second. */
     private static final long CAUGHT_UP_MS = 2_000;
@@ -68,6 +73,30 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
                             .setPort(address.getPort() - NodeConfig.QUORUM_PORT));
                 });
         return list.build();
+    }
+
+    /**
+     * And stands for no election until the others have had time for theirs. Over a slow link its candidacy would arrive just
+     * after that, and depose the winner. Kafka has no hook for this, but draws each wait from a field.
+     */
+    void resign(int epoch) {
+        long untilMs = time.hiResClockMs() + STAND_BACK_MS;
+        @SuppressWarnings("serial")
+        Random later = new Random() {
+            @Override
+            public int nextInt(int bound) {
+                return super.nextInt(bound) + (int) Math.max(0, untilMs - time.hiResClockMs());
+            }
+        };
+        try {
+            Field random = QuorumState.class.getDeclaredField("random");
+            random.setAccessible(true);
+            random.set(field("quorum"), later);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("This version of Kafka times its elections in another way", e);
+        } finally {
+            raft.resign(epoch);
+        }
     }
 
     boolean votes() {

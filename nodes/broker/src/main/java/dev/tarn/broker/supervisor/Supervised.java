@@ -1,10 +1,21 @@
 package dev.tarn.broker.supervisor;
 
+import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.MetadataImage;
 
 /** What the supervisor needs of its node's Kafka. Any thread may call. */
 public interface Supervised {
+    /** @param waits whether it has records that aren't saved yet, and enough copies in sync to save them */
+    record Lead(long savedEnd, boolean waits) {}
+
+    /** Of the partitions that its broker believes it leads. */
+    Map<TopicPartition, Lead> leads();
+
+    /** Closes the connections that others have to its broker. */
+    void hangUp();
+
     /** As far as this node has heard. */
     Optional<MetadataImage> image();
 

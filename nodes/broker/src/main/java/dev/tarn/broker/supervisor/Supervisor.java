@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +27,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.BrokerRegistration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +68,8 @@ public final class Supervisor implements AutoCloseable {
     private final Vitals vitals;
     private Verdicts verdicts;
     private final Bench bench = new Bench();
+    private Stalls stalls = new Stalls(nowMs());
+    private long stallsJudgedMs = nowMs();
     private final Map<NodeConfig, Integer> mostCopies = new HashMap<>();
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
@@ -90,7 +94,12 @@ public final class Supervisor implements AutoCloseable {
     public void start(MeterRegistry metrics) {
         SupervisorMeters meters = new SupervisorMeters(metrics, this);
         syncs.start();
-        repeat(SAMPLE_MS, () -> sampled = vitals.sample(kafka.get(), nowMs()));
+        repeat(SAMPLE_MS, () -> {
+            sampled = vitals.sample(kafka.get(), nowMs());
+            if (vitals.shouldHangUp(nowMs())) {
+                kafka.get().ifPresent(Supervised::hangUp);
+            }
+        });
         repeat(PROBE_MS, () -> {
             followLineup(meters);
             probes.send(lineup.nodes().stream()
@@ -172,9 +181,15 @@ public final class Supervisor implements AutoCloseable {
             return;
         }
         MetadataImage image = running.image().orElse(MetadataImage.EMPTY);
+        Map<NodeConfig, String> suspects = new LinkedHashMap<>(verdict.suspects());
+        lineup.nodes().stream()
+                .filter(node -> stalls.deposed().contains(KafkaLayout.brokerId(node)))
+                .forEach(node -> suspects.putIfAbsent(node, "it led without saving"));
         Set<Integer> benched = bench.choose(
-                verdict.suspects().keySet().stream().map(KafkaLayout::brokerId).toList(),
-                verdict.suspects().isEmpty() ? List.of() : partitions(image),
+                suspects.keySet().stream().map(KafkaLayout::brokerId).toList(),
+                suspects.isEmpty() ? List.of() : partitions(image),
+                ids(lineup.nodes().stream().filter(probes::isGone)),
+                links(verdict),
                 nowMs());
         voter.bench(benched);
         heard.forEach((node, said) -> {
@@ -184,7 +199,7 @@ public final class Supervisor implements AutoCloseable {
         });
         voter.limit(new CopyLimits(image, Map.copyOf(mostCopies)));
         Optional<Integer> epoch = running.leadsEpoch();
-        publish(epoch.map(leading -> describe(leading, verdict, benched)));
+        publish(epoch.map(leading -> describe(leading, verdict, suspects, benched)));
         if (epoch.isEmpty() || epoch.get() <= resignedEpoch) {
             rebalancedMs = nowMs();
         } else if (verdict.resignation().isPresent()) {
@@ -201,6 +216,46 @@ public final class Supervisor implements AutoCloseable {
         } else if (election.isDone()) {
             placeLeaders(new Leaders(voter.controller(), image), verdict.hub(), survey);
         }
+        if (!epoch.equals(Optional.of(sweptEpoch)) || sweptEpoch == resignedEpoch) {
+            // Without a quorum no copy can fall in or out, so only a wait under this leader counts.
+            stalls = new Stalls(nowMs());
+            return;
+        }
+        // A heartbeat over a slow link may never get here, and a new leader would wait a whole session for it.
+        playing(image).filter(broker -> benched.contains(broker.id())).forEach(voter::fence);
+        if (nowMs() - stallsJudgedMs >= SAMPLE_MS) {
+            stallsJudgedMs = nowMs();
+            deposeStalled(voter, image, survey, verdict);
+        }
+    }
+
+    private static Stream<BrokerRegistration> playing(MetadataImage image) {
+        return image.cluster().brokers().values().stream()
+                .filter(broker -> !broker.fenced() && !broker.inControlledShutdown());
+    }
+
+    /** Only fencing takes the lead from the last copy in sync. It falls in again wherever it can keep up. */
+    private void deposeStalled(BenchingController voter, MetadataImage image, Survey survey, Verdict verdict) {
+        Set<Integer> stuck = ids(survey.stuck().stream());
+        Set<Integer> up = playing(image).map(BrokerRegistration::id).collect(toSet());
+        Set<Integer> fit = Sets.difference(Sets.intersection(up, ids(survey.withRoom().stream())), stuck);
+        stalls.observe(partitions(image), new Stalls.Brokers(stuck, fit, links(verdict)), nowMs())
+                .map(image.cluster()::broker)
+                .ifPresent(leader -> {
+                    LOG.warn("Broker {} loses its lead: it saves nothing where other copies could", leader.id());
+                    actions.increment();
+                    voter.fence(leader);
+                });
+    }
+
+    private Partition.Links links(Verdict verdict) {
+        Map<Integer, String> regions =
+                lineup.nodes().stream().collect(toMap(KafkaLayout::brokerId, NodeConfig::region));
+        return (one, other) -> !verdict.isCut(regions.getOrDefault(one, ""), regions.getOrDefault(other, ""));
+    }
+
+    private static Set<Integer> ids(Stream<NodeConfig> nodes) {
+        return nodes.map(KafkaLayout::brokerId).collect(toSet());
     }
 
     /** A new leader would give every broker a whole session, even those that fell silent with the old one. */
@@ -215,26 +270,19 @@ public final class Supervisor implements AutoCloseable {
     /** A failure needs no handling: the next round starts from what has come of it. */
     private void placeLeaders(Leaders leaders, Optional<String> hub, Survey survey) {
         if (hub.isPresent()) {
-            election = leaders.to(lineup.nodes().stream()
-                    .filter(node -> node.region().equals(hub.get()))
-                    .map(KafkaLayout::brokerId)
-                    .collect(toSet()));
+            election = leaders.to(
+                    ids(lineup.nodes().stream().filter(node -> node.region().equals(hub.get()))));
         } else if (survey.withRoom().size() < survey.vitals().size()) {
             // One node's full disk must not stop writes that the others can save.
-            election = leaders.to(
-                    survey.withRoom().stream().map(KafkaLayout::brokerId).collect(toSet()));
+            election = leaders.to(ids(survey.withRoom().stream()));
         } else if (nowMs() - rebalancedMs >= REBALANCE_MS) {
             rebalancedMs = nowMs();
             election = leaders.toPreferred();
         }
     }
 
-    private List<Bench.Partition> partitions(MetadataImage image) {
-        Set<Integer> gone = lineup.nodes().stream()
-                .filter(probes::isGone)
-                .map(KafkaLayout::brokerId)
-                .collect(toSet());
-        List<Bench.Partition> partitions = new ArrayList<>();
+    private List<Partition> partitions(MetadataImage image) {
+        List<Partition> partitions = new ArrayList<>();
         for (TopicImage topic : image.topics().topicsById().values()) {
             int needed = Integer.parseInt(image.configs()
                     .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
@@ -243,22 +291,20 @@ public final class Supervisor implements AutoCloseable {
                             String.valueOf(lineup.regions().size() / 2 + 1)));
             topic.partitions()
                     .values()
-                    .forEach(state -> partitions.add(new Bench.Partition(
-                            state.replicas,
-                            IntStream.of(state.isr)
-                                    .filter(id -> !gone.contains(id))
-                                    .toArray(),
-                            needed)));
+                    .forEach(state ->
+                            partitions.add(new Partition(state.leader, state.replicas, state.isr, state.elr, needed)));
         }
         return partitions;
     }
 
-    private static Supervision describe(int epoch, Verdict verdict, Set<Integer> benched) {
-        Supervision.Builder described = Supervision.newBuilder()
-                .setEpoch(epoch)
-                .setHub(verdict.hub().orElse(""))
-                .putAllBadLinks(verdict.badLinks());
-        verdict.suspects().forEach((node, cause) -> {
+    private static Supervision describe(
+            int epoch, Verdict verdict, Map<NodeConfig, String> suspects, Set<Integer> benched) {
+        Supervision.Builder described =
+                Supervision.newBuilder().setEpoch(epoch).setHub(verdict.hub().orElse(""));
+        verdict.badLinks()
+                .forEach((ends, link) ->
+                        described.putBadLinks(String.join(" - ", ends), link == Survey.Link.SLOW ? "slow" : "cut"));
+        suspects.forEach((node, cause) -> {
             if (benched.contains(KafkaLayout.brokerId(node))) {
                 described.putBenched(node.name(), cause);
             } else {

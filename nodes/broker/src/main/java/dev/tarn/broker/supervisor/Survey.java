@@ -18,6 +18,7 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
     static final int SLOW_LINK_MS = 250;
 
     private static final int SLOW_SYNC_MICROS = 20_000;
+    private static final long STUCK_MS = 5_000;
     private static final int TIMES_THE_USUAL = 5;
     private static final long IDLE_BYTES_PER_SECOND = 1 << 20;
 
@@ -75,6 +76,16 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
         return vitals.entrySet().stream()
                 .filter(node -> node.getValue().getFreeBytes()
                         >= BrokerDisk.writeReserveBytes(node.getValue().getTotalBytes()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Those whose records or own syncs have waited for seconds, or that can't know what they lead. */
+    List<NodeConfig> stuck() {
+        return vitals.entrySet().stream()
+                .filter(node -> node.getValue().getStalledMs() > STUCK_MS
+                        || node.getValue().getSyncMicros() > 1000 * STUCK_MS
+                        || node.getValue().getQuorumSilent())
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -24,13 +24,17 @@ final class Verdicts {
      * @param suspects the nodes that should sit out, and why
      * @param hub the region that should lead every partition
      * @param resignation why this voter should not lead the quorum
-     * @param badLinks for people
+     * @param badLinks by their two regions, those that have been slow or silent for a while
      */
     record Verdict(
             Map<NodeConfig, String> suspects,
             Optional<String> hub,
             Optional<String> resignation,
-            Map<String, String> badLinks) {}
+            Map<List<String>, Link> badLinks) {
+        boolean isCut(String a, String b) {
+            return badLinks.get(List.of(a, b)) == Link.SILENT || badLinks.get(List.of(b, a)) == Link.SILENT;
+        }
+    }
 
     private final NodeConfig self;
     private final List<NodeConfig> nodes;
@@ -38,7 +42,7 @@ final class Verdicts {
     private final Map<NodeConfig, Sign> slowDisks = new HashMap<>();
     private final Map<String, Sign> slowRegions = new HashMap<>();
     private final Map<String, Sign> hubs = new HashMap<>();
-    private final Map<String, Sign> links = new HashMap<>();
+    private final Map<List<String>, Sign> links = new HashMap<>();
     private final Sign outranked;
 
     Verdicts(NodeConfig self, List<NodeConfig> nodes, List<NodeConfig> voters, long nowMs) {
@@ -86,16 +90,16 @@ final class Verdicts {
         return new Verdict(suspects, hub, resignation(survey, suspects, nowMs), badLinks(survey, nowMs));
     }
 
-    private Map<String, String> badLinks(Survey survey, long nowMs) {
-        Map<String, String> bad = new HashMap<>();
+    private Map<List<String>, Link> badLinks(Survey survey, long nowMs) {
+        Map<List<String>, Link> bad = new HashMap<>();
         List<String> regions = survey.regions();
         for (int i = 0; i < regions.size(); i++) {
             for (String other : regions.subList(i + 1, regions.size())) {
-                String name = regions.get(i) + " - " + other;
+                List<String> ends = List.of(regions.get(i), other);
                 Link link = survey.link(regions.get(i), other);
-                if (links.computeIfAbsent(name, _ -> new Sign(LINK_SUSTAIN_MS, 0, nowMs))
+                if (links.computeIfAbsent(ends, _ -> new Sign(LINK_SUSTAIN_MS, 0, nowMs))
                         .observe(link != Link.GOOD, nowMs)) {
-                    bad.put(name, link == Link.SLOW ? "slow" : "cut");
+                    bad.put(ends, link);
                 }
             }
         }

@@ -5,7 +5,10 @@ import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.File;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.MetadataImage;
 
 /** Samples how a log node itself stands, all but the time of its syncs. For one thread. */
@@ -16,6 +19,11 @@ final class Vitals {
     /** A new copy, or one that missed a moment, falls in sooner. */
     private static final long BEHIND_MS = 5_000;
 
+    /** Long enough for a client to reach another broker, and to hear from it. */
+    private static final long HANG_UP_MS = 3_000;
+
+    private record Seen(Supervised.Lead lead, long sinceMs) {}
+
     private final int id;
     private final File dir;
     private long sampledMs;
@@ -24,6 +32,9 @@ final class Vitals {
     private long metadataOffset = -1;
     private long metadataMs;
     private long inSyncMs;
+    private Map<TopicPartition, Seen> leads = Map.of();
+    /** When a partition that it leads last saved, or else it hung up. */
+    private long usefulMs;
 
     Vitals(NodeConfig node, long nowMs) {
         id = KafkaLayout.brokerId(node);
@@ -31,6 +42,7 @@ final class Vitals {
         sampledMs = nowMs;
         metadataMs = nowMs;
         inSyncMs = nowMs;
+        usefulMs = nowMs;
     }
 
     LogVitals sample(Optional<? extends Supervised> kafka, long nowMs) {
@@ -53,10 +65,42 @@ final class Vitals {
         LogVitals.Builder vitals = LogVitals.newBuilder();
         kafka.map(Supervised::mostCopies).ifPresent(vitals::setMostCopies);
         return vitals.setBytesPerSecond(bytesPerSecond)
-                .setQuorumSilent(nowMs - metadataMs > QUORUM_SILENT_MS)
+                .setStalledMs(stalledMs(kafka.map(Supervised::leads).orElse(Map.of()), nowMs))
+                .setQuorumSilent(isQuorumSilent(nowMs))
                 .setCopiesBehind(nowMs - inSyncMs > BEHIND_MS ? behind : 0)
                 .setFreeBytes(dir.getUsableSpace())
                 .setTotalBytes(dir.getTotalSpace())
                 .build();
+    }
+
+    private long stalledMs(Map<TopicPartition, Supervised.Lead> led, long nowMs) {
+        Map<TopicPartition, Seen> next = new HashMap<>();
+        led.forEach((partition, lead) -> {
+            Seen before = leads.get(partition);
+            next.put(partition, before != null && before.lead.equals(lead) ? before : new Seen(lead, nowMs));
+            if (before != null && lead.savedEnd() > before.lead.savedEnd()) {
+                usefulMs = nowMs;
+            }
+        });
+        leads = next;
+        return next.values().stream()
+                .filter(seen -> seen.lead.waits())
+                .mapToLong(seen -> nowMs - seen.sinceMs)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean isQuorumSilent(long nowMs) {
+        return nowMs - metadataMs > QUORUM_SILENT_MS;
+    }
+
+    /**
+     * Kafka's clients ask an open connection for metadata, so one would stay for ever with a broker that hears no news. It
+     * still answers in between, since the others may know no better. One that saves has not been replaced.
+     */
+    boolean shouldHangUp(long nowMs) {
+        boolean due = isQuorumSilent(nowMs) && nowMs - usefulMs >= HANG_UP_MS;
+        usefulMs = due ? nowMs : usefulMs;
+        return due;
     }
 }

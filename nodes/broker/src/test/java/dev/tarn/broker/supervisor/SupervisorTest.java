@@ -92,7 +92,7 @@ class SupervisorTest {
         assertThat(verdict.hub()).contains("central");
         assertThat(verdict.resignation()).isPresent();
         assertThat(verdict.suspects()).isEmpty();
-        assertThat(verdict.badLinks()).isEqualTo(Map.of("east - west", "cut"));
+        assertThat(verdict.badLinks()).isEqualTo(Map.of(List.of("east", "west"), Survey.Link.SILENT));
     }
 
     @Test
@@ -176,14 +176,15 @@ class SupervisorTest {
 
     @Test
     void aCopyThatIsNeededPlaysOn() {
-        int[] replicas = {1, 2, 3};
         Bench bench = new Bench();
-        List<Bench.Partition> whole = List.of(new Bench.Partition(replicas, replicas, 2));
-        assertThat(bench.choose(List.of(2), whole, 0)).containsExactly(2);
-        List<Bench.Partition> two = List.of(new Bench.Partition(replicas, new int[] {1, 3}, 2));
-        assertThat(bench.choose(List.of(1, 2), two, 1_000)).containsExactly(2);
-        List<Bench.Partition> one = List.of(new Bench.Partition(replicas, new int[] {1}, 2));
-        assertThat(bench.choose(List.of(2), one, 2_000)).isEmpty();
-        assertThat(new Bench().choose(List.of(1, 2), whole, 0)).containsExactly(1);
+        assertThat(benched(bench, List.of(2), 0, 1, 2, 3)).containsExactly(2);
+        assertThat(benched(bench, List.of(1, 2), 1_000, 1, 3)).containsExactly(2);
+        assertThat(benched(bench, List.of(2), 2_000, 1)).isEmpty();
+        assertThat(benched(new Bench(), List.of(1, 2), 0, 1, 2, 3)).containsExactly(1);
+    }
+
+    private static Set<Integer> benched(Bench bench, List<Integer> suspects, long nowMs, int... inSync) {
+        Partition partition = new Partition(1, new int[] {1, 2, 3}, inSync, new int[0], 2);
+        return bench.choose(suspects, List.of(partition), Set.of(), (_, _) -> true, nowMs);
     }
 }

@@ -1,0 +1,73 @@
+package dev.tarn.broker.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Broker 1 leads a partition that brokers 1, 2 and 3 hold. */
+class StallsTest {
+    private static final int[] ALL = {1, 2, 3};
+    private static final int[] NONE = {};
+    private static final Partition WHOLE = new Partition(1, ALL, ALL, NONE, 2);
+    private static final Partition ALONE = new Partition(1, ALL, new int[] {1}, new int[] {2}, 2);
+    private static final Stalls.Brokers SOUND = new Stalls.Brokers(Set.of(), Set.of(1, 2, 3), (_, _) -> true);
+
+    private final Stalls stalls = new Stalls(0);
+    private long nowMs;
+
+    /** Returns those that it deposes. */
+    private List<Integer> watch(long forMs, List<Partition> partitions, Stalls.Brokers brokers) {
+        List<Integer> deposed = new ArrayList<>();
+        for (long endMs = nowMs + forMs; nowMs < endMs; ) {
+            nowMs += 500;
+            stalls.observe(partitions, brokers, nowMs).ifPresent(deposed::add);
+        }
+        return deposed;
+    }
+
+    @Test
+    void aLeaderThatNoSoundCopyCanJoinIsDeposedAndSitsOutForAWhile() {
+        assertThat(watch(4_000, List.of(ALONE), SOUND)).isEmpty();
+        assertThat(watch(2_000, List.of(ALONE), SOUND)).containsExactly(1);
+        watch(5_000, List.of(WHOLE), SOUND);
+        assertThat(stalls.deposed()).containsExactly(1);
+        watch(6_000, List.of(WHOLE), SOUND);
+        assertThat(stalls.deposed()).isEmpty();
+    }
+
+    @Test
+    void soIsOneThatSavesNothingWithAllCopiesInSync() {
+        assertThat(watch(60_000, List.of(WHOLE), SOUND)).isEmpty();
+        assertThat(watch(6_000, List.of(WHOLE), new Stalls.Brokers(Set.of(1), Set.of(2, 3), SOUND.links())))
+                .containsExactly(1);
+    }
+
+    @Test
+    void itStaysWhereNoOtherCouldSave() {
+        Partition lastHolder = new Partition(1, ALL, new int[] {1}, NONE, 2);
+        Stalls.Brokers oneUnfit = new Stalls.Brokers(Set.of(), Set.of(1, 2), SOUND.links());
+        Stalls.Brokers apart = new Stalls.Brokers(Set.of(), SOUND.fit(), (a, b) -> a == b || a == 1 || b == 1);
+
+        assertThat(watch(60_000, List.of(lastHolder), SOUND)).isEmpty();
+        assertThat(watch(60_000, List.of(ALONE), oneUnfit)).isEmpty();
+        assertThat(watch(60_000, List.of(ALONE), apart)).isEmpty();
+    }
+
+    @Test
+    void itStaysWhileCopiesFallIn() {
+        for (int left = 20; left > 0; left--) {
+            assertThat(watch(3_000, Collections.nCopies(left, ALONE), SOUND)).isEmpty();
+        }
+    }
+
+    @Test
+    void eachChangeThatDoesNotHelpGivesTheNextLeaderLonger() {
+        assertThat(watch(40_000, List.of(ALONE), SOUND)).hasSize(3);
+        watch(11_000, List.of(WHOLE), SOUND);
+        assertThat(watch(6_000, List.of(ALONE), SOUND)).hasSize(1);
+    }
+}
