@@ -99,6 +99,11 @@ final class Fetcher implements AutoCloseable {
                 null);
     }
 
+    /** Now, and whenever it reaches no broker that it knows. */
+    void startFrom(Bootstraps brokers) {
+        metadata.bootstrap(brokers);
+    }
+
     /** Asks for the wanted cursors' next records, and hands out what arrives within the time. */
     void poll(List<KafkaCursor> open, List<KafkaCursor> wanted, Duration time) {
         Set<String> named = new HashSet<>();

@@ -9,6 +9,7 @@ import dev.tarn.protocol.config.NodeConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -30,10 +31,13 @@ public final class KafkaClients {
 
     private final ClusterConfig cluster;
     private final LogNodes logNodes;
+    /** An existing Kafka has none. */
+    private final Optional<Bootstraps> bootstraps;
 
     public KafkaClients(ClusterConfig cluster) {
         this.cluster = cluster;
         logNodes = new LogNodes(cluster);
+        bootstraps = cluster.kafka() == null ? Optional.of(new Bootstraps(logNodes)) : Optional.empty();
     }
 
     /** Those from which a new client starts. */
@@ -50,10 +54,18 @@ public final class KafkaClients {
         return Admin.create(settings);
     }
 
+    /** For one that is kept, before each use. */
+    Admin refresh(Admin admin) {
+        bootstraps.ifPresent(current -> current.guide(admin));
+        return admin;
+    }
+
     Producer<byte[], byte[]> producer(Lane lane, TopicIdentities identities) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
-        return new KafkaProducer<>(settings, identities, new ByteArraySerializer());
+        KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(settings, identities, new ByteArraySerializer());
+        bootstraps.ifPresent(current -> current.guide(producer));
+        return producer;
     }
 
     private Map<String, Object> producerSettings(Lane lane) {
@@ -108,7 +120,9 @@ public final class KafkaClients {
                 Math.min(4L * burstBytes, shareOfHeap(64, 2 << 20, 16 << 20)));
         // Also how long a consumer stays with a copy that has stopped following its leader.
         settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 10_000);
-        return new Fetcher(new ConsumerConfig(settings));
+        Fetcher fetcher = new Fetcher(new ConsumerConfig(settings));
+        bootstraps.ifPresent(fetcher::startFrom);
+        return fetcher;
     }
 
     /** For reading single records of many partitions, from their leaders. */

@@ -249,7 +249,7 @@ public final class KafkaLogAdmin implements LogAdmin {
             connected = clients.admin();
             admin = connected;
         }
-        return connected;
+        return clients.refresh(connected);
     }
 
     static TarnException translate(Throwable failure) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tarn.proto.Members;
 import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.Memberships;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
 import java.io.DataInputStream;
@@ -25,6 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -91,6 +96,44 @@ class StuckClientsTest {
         }
     }
 
+    @Test
+    void aProducerFindsTheSuccessorsOfItsBrokers() throws Exception {
+        findsSuccessors(
+                cluster -> new KafkaLog(cluster, "east"),
+                log -> log.append(Topic.batch(1, 2), 0, new byte[1]),
+                Log::useNodesOf);
+    }
+
+    @Test
+    void soDoesAReader() throws Exception {
+        findsSuccessors(
+                cluster -> new KafkaLog(cluster, "east"),
+                log -> log.open(Topic.batch(1, 2), 0, 0, LogRecord.NO_EPOCH).next(),
+                Log::useNodesOf);
+    }
+
+    @Test
+    void soDoesAnAdmin() throws Exception {
+        findsSuccessors(KafkaLogAdmin::new, LogAdmin::topics, (admin, members) -> {
+            admin.follow(members);
+            admin.topics();
+        });
+    }
+
+    private static <T extends AutoCloseable> void findsSuccessors(
+            Function<ClusterConfig, T> open, Consumer<T> use, BiConsumer<T, Members> tell) throws Exception {
+        try (MockBrokers retired = new MockBrokers();
+                MockBrokers successors = new MockBrokers();
+                T client = open.apply(retired.cluster())) {
+            use.accept(client);
+            await().atMost(Duration.ofMinutes(1)).until(() -> !retired.asked.isEmpty());
+            tell.accept(client, Memberships.of(successors.cluster()));
+            retired.stop();
+
+            await("the successors are asked").atMost(Duration.ofMinutes(1)).until(() -> !successors.asked.isEmpty());
+        }
+    }
+
     /** Two brokers that know one topic, whose only partition takes batches in their sequence. */
     private static final class MockBrokers implements AutoCloseable {
         /** The port of each request for metadata. */
@@ -104,6 +147,7 @@ class StuckClientsTest {
         private final Uuid topicId = Uuid.randomUuid();
         private final Map<Short, Integer> sequenceByEpoch = new ConcurrentHashMap<>();
         private final List<ServerSocket> listeners = new ArrayList<>();
+        private final Queue<Socket> accepted = new ConcurrentLinkedQueue<>();
         private final ExecutorService threads = Executors.newCachedThreadPool();
 
         MockBrokers() throws IOException {
@@ -113,6 +157,7 @@ class StuckClientsTest {
                 threads.submit(() -> {
                     while (true) {
                         Socket socket = listener.accept();
+                        accepted.add(socket);
                         threads.submit(() -> serve(socket));
                     }
                 });
@@ -191,8 +236,8 @@ class StuckClientsTest {
                                 .setHost("127.0.0.1")
                                 .setPort(id));
             }
-            for (String topic : MetadataRequest.parse(new ByteBufferAccessor(request), header.apiVersion())
-                    .topics()) {
+            MetadataRequest wanted = MetadataRequest.parse(new ByteBufferAccessor(request), header.apiVersion());
+            for (String topic : wanted.isAllTopics() ? List.of(TOPIC) : wanted.topics()) {
                 MetadataResponseTopic described = new MetadataResponseTopic().setName(topic);
                 if (topic.equals(TOPIC)) {
                     int leader = listeners.get(0).getLocalPort();
@@ -231,8 +276,15 @@ class StuckClientsTest {
 
         @Override
         public void close() throws IOException {
+            stop();
+        }
+
+        void stop() throws IOException {
             for (ServerSocket listener : listeners) {
                 listener.close();
+            }
+            for (Socket socket : accepted) {
+                socket.close();
             }
             threads.shutdown();
         }
