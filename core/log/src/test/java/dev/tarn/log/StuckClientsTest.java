@@ -64,13 +64,16 @@ class StuckClientsTest {
     private static final String TOPIC = "known";
 
     @Test
-    void aWriteThatExpiredInItsOnlyAttemptSpoilsNoLaterOne() throws IOException {
+    void aWriteThatExpiredInItsOnlyAttemptSpoilsNoLaterOne() throws Exception {
         try (MockBrokers brokers = new MockBrokers();
                 Appender appender = new Appender(Lane.LIVE, unused -> brokers.producerWithOneAttempt(), null)) {
             appender.append(TOPIC, 0, 0, new byte[1]).join();
             brokers.cutOff = true;
+            appender.append(TOPIC, 0, 0, new byte[1]);
+            // The second waits behind the first, and so has little time left when it is sent.
+            Thread.sleep(1_000);
             assertThatThrownBy(() -> appender.append(TOPIC, 0, 0, new byte[1]).join())
-                    .hasMessageContaining("Expiring");
+                    .hasMessageContaining("did not confirm");
             brokers.cutOff = false;
 
             assertThatCode(() -> appender.append(TOPIC, 0, 0, new byte[1]).join())
