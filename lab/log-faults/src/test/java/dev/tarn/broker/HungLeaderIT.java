@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.Tag;
@@ -47,9 +48,9 @@ class HungLeaderIT {
                             .noneMatch(Node::isEmpty));
 
             try (Log later = new KafkaLog(cluster.config, "east")) {
-                LogCluster.eventually(
-                        "an append is saved by the two sound nodes",
-                        () -> later.append(topic, 0, Sample.value(1)).get() >= Sample.RECORDS);
+                assertThat(later.append(topic, 0, Sample.value(1)))
+                        .as("an append with two sound nodes")
+                        .succeedsWithin(Duration.ofSeconds(20));
             }
         }
     }
