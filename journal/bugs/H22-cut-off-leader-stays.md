@@ -7,7 +7,11 @@ to its partitions failed for as long as that lasted.
 
 **Cause, as reported.** Only voters probe, and `Probes.linkTo` and `Survey.link` take a region's best link.
 
-**Open.** No fix has been tried.
+**Fix.** The rule of [H21](H21-hung-leader-never-benched.md). Its followers drop out of sync, and it is deposed 5 s later. No
+node probes more than before.
 
-**Test.** `CutLinksTest.aNodeThatReachesOnlyItsOwnRegionSitsOut` is expected to fail. It shows that the verdict ignores such
-a node even when given its links. A fix that judges by waiting writes needs a test on real nodes in its place.
+**Cost.** Nothing shows whether its links are mended, so it returns from the bench after a hold that doubles. A partition that it is then
+given to lead, as of a new topic, waits 10 to 13 s again.
+
+**Test.** `StallsTest`, and `HungLeaderIT` for the rule on real nodes. No test in the project cuts one node's links.
+`cut_off_leader_stays.py` does, and no longer shows it.

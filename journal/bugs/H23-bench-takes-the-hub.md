@@ -7,6 +7,11 @@ still until it was let back.
 
 **Cause, as reported.** `Verdicts.judge` picks suspects and the hub apart, and `Bench` knows no links.
 
-**Open.** No fix has been tried.
+**Fix.** A node is benched only if the copies that are left could save, which now includes that one of them reaches the rest.
+`Partition` answers that for the bench and for [H21](H21-hung-leader-never-benched.md)'s rule alike.
 
-**Test.** `CutLinksTest.theOnlyNodeThatJoinsTheOthersPlaysOnThoughItsDiskIsSlow` is expected to fail.
+**Options.** A first attempt spared the hub's whole region. A slow node there can sit out if another holds the copies.
+
+**Cost.** Writes wait for the hub's slow disk, which `tarn status` shows as `slow`.
+
+**Test.** `CutLinksTest`, which failed before. `bench_takes_the_hub.py` no longer shows it.

@@ -8,8 +8,14 @@ the partition timed out too.
 **Cause, as reported.** A batch that expires in its only attempt leaves a gap in the producer's sequence, and Kafka's
 producer takes no new epoch. `Appender` keeps that producer.
 
-**Open.** No fix has been tried. A new producer once nothing is open would not help a busy client, which always has something
-open. Holding its writes until then would stall the sound partitions. So each partition must change producers by itself.
+**Fix.** When the batch that is under way expires, `Sequences` has the producer take a new epoch for that partition, as Kafka itself does
+for a batch that it has retried. It needs reflection. A batch that still may be saved keeps its number: after a step of the wall clock a later one can
+expire first, and a new number could then save the earlier one twice.
 
-**Test.** `StuckClientsTest.aWriteThatExpiredSpoilsNoLaterOne` is expected to fail. Its mock producer has the gap as
-reported, so it shows `Appender`'s half and not Kafka's.
+**Options.** A new producer once nothing is open would not help a busy client, which always has something open. A new one for the partition
+alone would leave the writes that wait behind the gap to fail.
+
+**Cost.** None.
+
+**Test.** `StuckClientsTest`, with the real producer and a mock broker that checks sequences. It fails without the fix.
+`expired_write_spoils_the_next.py` no longer shows it.
