@@ -26,21 +26,21 @@ public final class RecordWrite {
     public static RecordWrite put(GenericRecord row) {
         return new RecordWrite(
                 row.getSchema(),
-                codec -> Write.put(codec.keys().fromRow(row), codec.values().fromRecord(row)));
+                codec -> Write.put(codec.keys().fromRow(row), codec.values().putFromRecord(row)));
     }
 
     /** Puts a record that was read, or any other without key columns that a registered schema can hold. */
     public static RecordWrite put(Object key, GenericRecord value) {
         return new RecordWrite(
                 null,
-                codec -> Write.put(codec.keys().fromJava(key), codec.values().fromRecord(value)));
+                codec -> Write.put(codec.keys().fromJava(key), codec.values().putFromRecord(value)));
     }
 
     /** Puts a record given by its fields. Those left out take their defaults, or null. */
     public static RecordWrite put(Object key, Map<String, ?> fields) {
         return new RecordWrite(
                 null,
-                codec -> Write.put(codec.keys().fromJava(key), codec.values().fromJava(fields)));
+                codec -> Write.put(codec.keys().fromJava(key), codec.values().putFromJava(fields)));
     }
 
     /** Replaces these fields, and keeps the others. */

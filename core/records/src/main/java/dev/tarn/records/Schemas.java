@@ -293,6 +293,18 @@ public final class Schemas {
         return usableIds().filter(id -> hasAll(id, fields)).findFirst().orElse(currentId());
     }
 
+    void requireOrder(Collection<String> given) {
+        if (orderBy.isEmpty() || given.contains(orderBy)) {
+            return;
+        }
+        Schema row = newestRow();
+        if (given.stream()
+                .map(name -> Names.find(row, name))
+                .noneMatch(field -> field != null && field.name().equals(orderBy))) {
+            throw new Misfit("Dataset " + dataset + " is ordered by " + orderBy + ", so each put needs a value there");
+        }
+    }
+
     /** A field of a value, by its exact name. */
     Schema.Field field(int id, String name) {
         Schema.Field field = value(id).getField(name);

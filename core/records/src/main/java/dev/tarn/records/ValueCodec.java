@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import dev.tarn.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,6 +79,24 @@ public final class ValueCodec {
             return bytes;
         }
         return encodeValue(fieldNames(value), value);
+    }
+
+    /** As {@link #fromRecord}, for a put, which must name the order column. A default there would make it late. */
+    public byte[] putFromRecord(GenericRecord record) {
+        schemas.requireOrder(Lists.transform(record.getSchema().getFields(), Schema.Field::name));
+        return fromRecord(record);
+    }
+
+    public byte[] putFromJava(Map<String, ?> fields) {
+        schemas.requireOrder(fields.keySet());
+        return fromJava(fields);
+    }
+
+    public byte[] putFromJson(JsonNode value) {
+        if (!schemas.isBytes()) {
+            schemas.requireOrder(fieldNames(value));
+        }
+        return fromJson(value);
     }
 
     /** As {@link #fromJson}, from a row of a file: it also has the key columns, and may quote its integers. */

@@ -79,14 +79,31 @@ public final class ValueReader {
         return Json.write(json -> writeJson(value, json), 2 * value.length);
     }
 
-    /** The JSON of each field, in the order of {@link #schema}. */
-    public List<byte[]> toJsonFields(byte[] value) {
-        Cursor in = open(value);
-        List<byte[]> fields = new ArrayList<>();
-        for (Schema.Field field : schema().getFields()) {
-            fields.add(Json.write(json -> JsonWriter.write(field.schema(), in, json)));
+    /** A field's value that is not null, under its union's branch. */
+    public record Cell(Schema.Field field, Schema type, ByteBuffer avro) implements Json.Content {
+        /** Of a string, bytes or a fixed. */
+        public byte[] bytes() {
+            return new Cursor(avro).readBytes(type);
         }
-        return fields;
+
+        @Override
+        public void writeTo(JsonGenerator json) throws IOException {
+            JsonWriter.write(type, new Cursor(avro), json);
+        }
+    }
+
+    /** The fields that are not null, in the order of {@link #schema}. */
+    public List<Cell> cells(byte[] value) {
+        Cursor in = open(value);
+        List<Cell> cells = new ArrayList<>();
+        for (Schema.Field field : schema().getFields()) {
+            Schema type =
+                    field.schema().isUnion() ? in.readChoice(field.schema().getTypes()) : field.schema();
+            if (type.getType() != Schema.Type.NULL) {
+                cells.add(new Cell(field, type, in.slice(type)));
+            }
+        }
+        return cells;
     }
 
     /** A cursor on the value under the reader's schema. */

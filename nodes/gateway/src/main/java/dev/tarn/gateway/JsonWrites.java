@@ -40,7 +40,7 @@ final class JsonWrites {
 
     private static Write change(JsonObject write, byte[] key, DatasetCodec codec) {
         if (write.has("value")) {
-            return Write.put(key, codec.values().fromJson(write.get("value")));
+            return Write.put(key, codec.values().putFromJson(write.get("value")));
         } else if (write.has("set")) {
             return Write.set(key, codec.updates().fromJson(write.get("set")));
         } else if (write.has("add")) {

@@ -1,10 +1,9 @@
 package dev.tarn.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Scores;
@@ -18,13 +17,12 @@ import dev.tarn.records.Types;
 import dev.tarn.records.ValueReader;
 import dev.tarn.records.ViewFunction;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -36,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param reply makes the reply from what each key has
  */
 record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>, @Nullable Object> reply) {
-    private static final byte[] JSON_NULL = "null".getBytes(UTF_8);
+    private static final Set<Schema.Type> NESTED = Set.of(Schema.Type.RECORD, Schema.Type.ARRAY, Schema.Type.MAP);
 
     /** One key's place in a batch-get. */
     record Found(ReadResult<byte[]> result, int index, ValueReader reader, Session session) {
@@ -181,7 +179,7 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         });
     }
 
-    /** Each as it is written, so that the limit on a reply stops the rest. JSON can be far larger than a stored row. */
+    /** Each as it is written, so that the limit on a reply stops the rest. */
     private static List<@Nullable Object> rendered(List<Found> found, Function<Found, @Nullable Object> each) {
         return Lists.<Found, @Nullable Object>transform(found, each::apply);
     }
@@ -190,33 +188,36 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         return found.value() == null ? "none" : found.isBytes() ? "string" : "hash";
     }
 
-    private static byte @Nullable [] whole(Found found) {
+    /** JSON can be far larger than a stored row, so it is rendered only into the reply, whose limit stops it. */
+    private static @Nullable Object whole(Found found) {
         byte[] value = found.value();
-        return value == null || found.isBytes() ? value : found.reader().toJson(value);
+        return value == null || found.isBytes()
+                ? value
+                : (Json.Content) json -> found.reader().writeJson(value, json);
     }
 
     /** Null fields are left out, as a hash has none. Strings lose their JSON quotes, and bytes their base64. */
     static Map<String, Object> fields(Found found) {
-        Map<String, Object> fields = new LinkedHashMap<>();
+        Map<String, ValueReader.Cell> cells = new LinkedHashMap<>();
         byte[] value = found.value();
         if (value != null) {
-            List<byte[]> values = found.reader().toJsonFields(value);
-            for (Schema.Field field : found.reader().schema().getFields()) {
-                byte[] json = values.get(field.pos());
-                if (!Arrays.equals(json, JSON_NULL)) {
-                    fields.put(field.name(), json[0] == '"' ? unquoted(field.schema(), json) : json);
-                }
-            }
+            found.reader().cells(value).forEach(cell -> cells.put(cell.field().name(), cell));
         }
-        return fields;
+        return Maps.transformValues(cells, RedisRead::unquoted);
     }
 
-    private static Object unquoted(Schema column, byte[] json) {
-        Schema type = Types.nonNull(column);
-        String text = Json.parse(json).textValue();
+    private static Object unquoted(ValueReader.Cell cell) {
+        Schema type = Types.nonNull(cell.field().schema());
         boolean binary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
         boolean shownAsText = type.getLogicalType() instanceof LogicalTypes.Decimal
                 || type.getLogicalType() instanceof LogicalTypes.Uuid;
-        return binary && !shownAsText ? Base64.getDecoder().decode(text) : text;
+        if ((binary && !shownAsText) || cell.type().getType() == Schema.Type.STRING) {
+            return cell.bytes();
+        }
+        if (NESTED.contains(cell.type().getType())) {
+            return cell;
+        }
+        byte[] json = Json.write(cell);
+        return json[0] == '"' ? Json.parse(json).textValue() : json;
     }
 }

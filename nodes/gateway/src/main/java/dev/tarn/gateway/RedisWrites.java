@@ -65,7 +65,7 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
                                 RedisKey.parse(pair.getFirst()).encode(codec.keys()),
                                 codec.isBytes()
                                         ? pair.getLast()
-                                        : codec.values().fromJson(Json.parse(pair.getLast()))))
+                                        : codec.values().putFromJson(Json.parse(pair.getLast()))))
                         .map(new Write.Room(GatewayLimits.DEFAULT.requestBytes())::take)
                         .toList());
     }

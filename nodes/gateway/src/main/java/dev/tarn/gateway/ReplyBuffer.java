@@ -58,6 +58,26 @@ final class ReplyBuffer extends OutputStream {
         }
     }
 
+    /** An empty buffer with the room that this one has left. */
+    ReplyBuffer rest() {
+        return new ReplyBuffer(allocator, Math.max(0, maxBytes - size));
+    }
+
+    /** Appends its bytes to another, and leaves this empty. It copies, so that small values don't take a piece each. */
+    void moveTo(ReplyBuffer other) {
+        while (!pieces.isEmpty()) {
+            ByteBuf piece = pieces.getFirst();
+            while (piece.isReadable()) {
+                ByteBuf target = other.room(piece.readableBytes());
+                int part = Math.min(piece.readableBytes(), target.writableBytes());
+                target.writeBytes(piece, part);
+                other.size += part;
+            }
+            pieces.removeFirst().release();
+        }
+        size = 0;
+    }
+
     /** Cutting it to nothing frees all of its memory. */
     void truncate(int to) {
         while (!pieces.isEmpty() && size - pieces.getLast().readableBytes() >= to) {

@@ -3,6 +3,7 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class Resp {
         switch (Objects.requireNonNullElse(reply, NULL)) {
             case byte[] bytes -> bulk(bytes);
             case String text -> bulk(text.getBytes(UTF_8));
+            case Json.Content json -> bulk(json);
             case Line line -> line(line.text());
             case Float number when resp3 -> line("," + floatText(number));
             case Float number -> write(floatText(number));
@@ -54,6 +56,19 @@ final class Resp {
         out.checkRoom(bytes.length);
         line("$" + bytes.length);
         line(bytes);
+    }
+
+    /** Its length comes first, and is known only once it is rendered. */
+    private void bulk(Json.Content json) {
+        ReplyBuffer text = out.rest();
+        try {
+            Json.write(json, text);
+            line("$" + text.size());
+            text.moveTo(out);
+            out.append(CRLF, 0, CRLF.length);
+        } finally {
+            text.truncate(0);
+        }
     }
 
     private void line(String text) {

@@ -64,6 +64,28 @@ class LargeRequestsTest {
     }
 
     @Test
+    void oneSparseRowIsRefusedBeforeItIsRendered() throws IOException {
+        try (TestGateway gateway = new TestGateway()) {
+            gateway.datasets.putDataset(
+                    "d",
+                    "{'name':'list','type':{'type':'array','items':{'type':'record','name':'I','fields':["
+                            + nullableFields(100, "f".repeat(100)) + "]}}}");
+            String items = String.join(",", Collections.nCopies(5000, "{}"));
+            assertThat(gateway.redis(command("SET", "d:1", "{\"list\":[" + items + "]}")))
+                    .startsWith("+OK");
+
+            for (String read : List.of("GET d:1\n", "HGETALL d:1\n", "HGET d:1 list\n")) {
+                long before = THREADS.getTotalThreadAllocatedBytes();
+                assertThat(gateway.redis(read)).startsWith("-TOO_LARGE");
+                assertThat(THREADS.getTotalThreadAllocatedBytes() - before)
+                        .as("bytes allocated for %s", read)
+                        .isLessThan(64L * TestGateway.BUFFER_BYTES);
+            }
+            assertThat(gateway.redis("HLEN d:1\n")).startsWith(":1");
+        }
+    }
+
+    @Test
     void aWriteIsRefusedWhileItsRowsAreEncoded() {
         datasets.putDataset("d", "{'name':'text','type':'string','default':'" + "x".repeat(100_000) + "'}");
         String writes = String.join(",", Collections.nCopies(800, "{\"key\":1,\"value\":{}}"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import dev.tarn.client.RecordWrite;
@@ -26,6 +27,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -174,6 +177,9 @@ class BackupIT {
         write("dated", RecordWrite.put("k", Map.of("a", 2)));
         cluster.tarn("dataset", "save", path("datasets.txt"), "dated");
         cluster.tarn("export", "dated", path("dated.avro"));
+        try (var file = new DataFileReader<>(dir.resolve("dated.avro").toFile(), new GenericDatumReader<>())) {
+            assertThat(file.getMetaKeys()).allMatch(key -> Utf8.isWellFormed(file.getMeta(key)), "is UTF-8");
+        }
         cluster.tarn("dataset", "delete", "dated", "--confirm");
 
         cluster.tarn("dataset", "restore", path("datasets.txt"));

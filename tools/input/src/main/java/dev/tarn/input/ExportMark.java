@@ -5,6 +5,7 @@ import dev.tarn.proto.Exported;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Optional;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
@@ -17,7 +18,7 @@ public final class ExportMark {
     private ExportMark() {}
 
     public static void write(Exported exported, DataFileWriter<?> file) {
-        file.setMeta(KEY, exported.toByteArray());
+        file.setMeta(KEY, text(exported));
     }
 
     /** Changes only the time, whose width is fixed, in a file whose header has so many bytes. */
@@ -25,15 +26,22 @@ public final class ExportMark {
         try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
             byte[] header = new byte[headerBytes];
             out.readFully(header);
-            out.seek(Bytes.indexOf(header, old.toByteArray()));
-            out.write(old.toBuilder().setAsOfMs(asOfMs).build().toByteArray());
+            out.seek(Bytes.indexOf(header, text(old)));
+            out.write(text(old.toBuilder().setAsOfMs(asOfMs).build()));
         }
+    }
+
+    /** Some readers, such as fastavro, open no file whose metadata isn't UTF-8. */
+    private static byte[] text(Exported exported) {
+        return Base64.getEncoder().encode(exported.toByteArray());
     }
 
     static Optional<Exported> read(InputFile file) {
         try (DataFileReader<?> reader = new DataFileReader<>(file.path().toFile(), new GenericDatumReader<>())) {
             byte[] mark = reader.getMeta(KEY);
-            return mark == null ? Optional.empty() : Optional.of(Exported.parseFrom(mark));
+            return mark == null
+                    ? Optional.empty()
+                    : Optional.of(Exported.parseFrom(Base64.getDecoder().decode(mark)));
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(file.name(), e);
         }
