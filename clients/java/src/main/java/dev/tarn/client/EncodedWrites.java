@@ -1,5 +1,6 @@
 package dev.tarn.client;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.ExpiryLimit;
 import dev.tarn.proto.StreamRecord;
@@ -115,6 +116,10 @@ final class EncodedWrites {
     }
 
     /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */
+    ByteString key(int index) {
+        return writes.get(index).record().getKey();
+    }
+
     private void checkOrder(StreamRecord record) {
         String column = dataset.getSpec().getOrderBy();
         if (column.isEmpty()) {

@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -84,11 +85,13 @@ final class WriteQueue {
         }
     }
 
+    /** A key's writes that have not ended, and the one way that they took. */
+    private record Sent(Writer.Way way, int count) {}
+
     private static final class Lane {
         final String dataset;
         final Map<Integer, Long> sentByPartition = new HashMap<>();
-        /** By partition, the way that its sent writes took. */
-        final Map<Integer, Writer.Way> ways = new HashMap<>();
+        final Map<ByteString, Sent> sentByKey = new HashMap<>();
 
         final List<CompletableFuture<Void>> awaitingRoom = new ArrayList<>();
         Deque<Waiter> waiters = new ArrayDeque<>();
@@ -288,11 +291,11 @@ final class WriteQueue {
         return sentBytes <= SENT_BYTES || lane.sentBytes <= OWN_BYTES;
     }
 
-    /** Nothing orders the writes of two connections, so those of one end before another's are sent. */
+    /** Nothing orders the writes of two connections, so a key's on one end before its next is sent on another. */
     private static boolean couldOvertake(Lane lane, Batch batch, EncodedWrites writes) {
-        for (int partition : writes.partitions) {
-            if (!batch.way().equals(lane.ways.getOrDefault(partition, batch.way()))
-                    && lane.sentByPartition.getOrDefault(partition, 0L) > 0) {
+        for (int i = 0; i < writes.records.length; i++) {
+            Sent sent = lane.sentByKey.get(writes.key(i));
+            if (sent != null && !sent.way.equals(batch.way())) {
                 return true;
             }
         }
@@ -301,17 +304,20 @@ final class WriteQueue {
 
     private void take(Lane lane, Batch batch, EncodedWrites writes) {
         for (int i = 0; i < writes.records.length; i++) {
-            lane.ways.put(writes.partitions[i], batch.way());
+            lane.sentByKey.compute(
+                    writes.key(i), (key, sent) -> new Sent(batch.way(), sent == null ? 1 : sent.count + 1));
             count(lane, writes.partitions[i], writes.bytes(i));
         }
     }
 
     private CompletableFuture<WriteResult> send(Lane lane, Batch batch, EncodedWrites writes) {
-        return batch.send(writes, index -> ended(lane, writes.partitions[index], writes.bytes(index)));
+        return batch.send(writes, index -> ended(lane, writes, index));
     }
 
-    private synchronized void ended(Lane lane, int partition, long bytes) {
-        count(lane, partition, -bytes);
+    private synchronized void ended(Lane lane, EncodedWrites writes, int index) {
+        lane.sentByKey.computeIfPresent(
+                writes.key(index), (key, sent) -> sent.count == 1 ? null : new Sent(sent.way, sent.count - 1));
+        count(lane, writes.partitions[index], -writes.bytes(index));
         tidy(lane);
     }
 

@@ -30,6 +30,20 @@ class WriteSequenceTest {
     }
 
     @Test
+    void writesOfOtherKeysDoNotTakeTurns() {
+        cluster.await(data.writeAsync(List.of(put())));
+        long startMs = cluster.loop.nowMs();
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        for (byte i = 0; i < 100; i++) {
+            Write ordered = Write.put(new byte[] {1, i}, KEY);
+            results.add(sequence.writeAsync(dataset -> List.of(ordered)));
+            results.add(data.writeAsync(List.of(Write.put(new byte[] {2, i}, KEY))));
+        }
+        results.forEach(result -> cluster.await(result).requireSaved());
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(100);
+    }
+
+    @Test
     void nothingIsSavedAfterAWriteThatCameTooLate() {
         var late = sequence.writeAsync(dataset -> List.of(put().within(0, 1)));
         var next = sequence.writeAsync(dataset -> List.of(put()));
