@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,9 +22,11 @@ class LostRecordsTest {
     private static final String LOST = Rig.keys(2).getLast();
 
     private Rig rig;
+    private Path home;
 
     @BeforeEach
     void start(@TempDir Path dir) {
+        home = dir;
         rig = new Rig(dir, DatasetSpec.newBuilder());
         rig.put(KEPT, "kept");
         rig.loop.runFor(1_000);
@@ -107,6 +111,30 @@ class LostRecordsTest {
 
         rig.change(dataset -> dataset.setLossesAccepted(1));
         rig.reportLoss(false);
+        assertAllFollowTheLog();
+    }
+
+    /** Such a store doesn't say whether it has been through the accepted loss, so it may hold the only copy of another. */
+    @Test
+    void storesOfAnEarlierReleaseKeepWhatTheLogLosesDuringTheUpgrade() throws IOException {
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.loop.runFor(3_000);
+        long offset = rig.put(LOST, "lost");
+        rig.loop.runFor(3_000);
+        rig.replicas().forEach(TestServer::stop);
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path note : files.filter(file -> file.getFileName().toString().startsWith("losses-"))
+                    .toList()) {
+                Files.delete(note);
+            }
+        }
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        rig.replicas().forEach(TestServer::start);
+        rig.loop.runFor(10_000);
+        assertThat(rig.replicas())
+                .allSatisfy(server -> assertThat(server.text(0, LOST)).isEqualTo("lost"));
+
+        rig.change(dataset -> dataset.setLossesAccepted(2));
         assertAllFollowTheLog();
     }
 

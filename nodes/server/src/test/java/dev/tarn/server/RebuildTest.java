@@ -151,6 +151,28 @@ class RebuildTest {
         assertThat(w.replica().getPosition()).isGreaterThanOrEqualTo(end);
     }
 
+    /** Else it would never serve under a stream that is faster than the budget, at whose floor 80 MiB take four seconds. */
+    @Test
+    void aRestartedReplicaIsPacedOnlyForWhatItHadMissed() {
+        TestServer w = rig.server("w");
+        List<String> keys = Rig.keys(120);
+        String large = "x".repeat(1 << 20);
+        rig.replicas().forEach(server -> server.readP99Micros = 50_000);
+        w.stop();
+        keys.subList(0, 80).forEach(key -> rig.put(key, large));
+        long missed = rig.logEnd();
+        rig.loop.runFor(8_000);
+        w.start();
+        rig.loop.runFor(200);
+        keys.subList(80, 120).forEach(key -> rig.put(key, large));
+        rig.loop.runFor(2_000);
+        assertThat(w.replica().getPosition()).isLessThan(missed);
+
+        rig.loop.runUntil(10_000, () -> w.replica().getPosition() >= missed);
+        rig.loop.runFor(500);
+        assertThat(w.replica().getServing()).isTrue();
+    }
+
     /** At the budget's floor, the 50 MiB would take three seconds. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -13,7 +13,7 @@ import dev.tarn.proto.Dataset;
 record Halt(String cause, int loss, boolean refuses) {
     /** A store from before an accepted loss has met that loss, and needs no second acceptance. */
     static Halt logLost(HostedReplica replica, String how) {
-        return logLost(replica.lossesAccepted(), how);
+        return logLost(replica.lossesPerhapsSeen(), how);
     }
 
     static Halt logLost(int lossesBefore, String how) {

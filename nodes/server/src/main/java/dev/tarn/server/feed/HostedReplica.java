@@ -16,8 +16,10 @@ import dev.tarn.server.work.Activity;
 import dev.tarn.server.work.FairExecutor;
 import dev.tarn.server.work.Waiters;
 import dev.tarn.store.StreamStore;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class HostedReplica {
     /** Set by the job that opens the store, so that it gets closed even if the replica is closed meanwhile. */
     private volatile @Nullable StreamStore store;
 
-    private volatile int lossesAccepted;
+    private volatile OptionalInt lossesAccepted = OptionalInt.empty();
     private @Nullable RecordScreen screen;
     private List<Object> lastNews = List.of();
 
@@ -69,9 +71,9 @@ final class HostedReplica {
             if (anew && noted.isEmpty()) {
                 host.disk().discard(host.disk().streamDir(id));
             }
-            store = StreamStore.open(
-                    host.disk().claimStream(id), host.resources().sizes().segment());
-            lossesAccepted = host.disk().lossesAccepted(id);
+            Path directory = host.disk().claimStream(id);
+            lossesAccepted = host.disk().lossesAccepted(id, dataset);
+            store = StreamStore.open(directory, host.resources().sizes().segment());
             return noted;
         };
         life.when(
@@ -257,7 +259,12 @@ final class HostedReplica {
 
     /** The dataset's, when its store was last known to match the log. An embedded reader starts afresh at each. */
     int lossesAccepted() {
-        return host.embedded() ? dataset.getLossesAccepted() : lossesAccepted;
+        return host.embedded() ? dataset.getLossesAccepted() : lossesAccepted.orElse(0);
+    }
+
+    /** A store without a note may have been through every accepted loss, and so hold the only copy of another. */
+    int lossesPerhapsSeen() {
+        return host.embedded() ? lossesAccepted() : lossesAccepted.orElse(dataset.getLossesAccepted());
     }
 
     /** Whether its store may hold records that have been given up. See {@link LossCheck}. */
@@ -266,7 +273,7 @@ final class HostedReplica {
     }
 
     void matchesLogAfter(int losses) {
-        lossesAccepted = losses;
+        lossesAccepted = OptionalInt.of(losses);
     }
 
     void caughtUpWithoutLog() {

@@ -22,6 +22,9 @@ final class PeerReader {
     private final Activity activity;
     private final boolean leader;
     private final Consumer<Ending> onEnd;
+    /** What the peer has taken since is the live stream. */
+    private final long backlogEnd;
+
     private Answer latest;
 
     enum Ending {
@@ -42,6 +45,7 @@ final class PeerReader {
         host = replica.host();
         this.activity = activity;
         latest = peer;
+        backlogEnd = peer.position();
         replica.freshOnceAt(peer.position(), peer.freshAsOfMs());
         next();
     }
@@ -65,8 +69,8 @@ final class PeerReader {
             return;
         }
         boolean bulk = !leader || (!replica.view().caughtUp() && replica.position() < latest.position());
-        // One that answers reads must gain on its stream, which may run faster than the budget for copies.
-        boolean paced = bulk && (!replica.view().caughtUp() || host.embedded());
+        // A replica must gain on its stream, which may run faster than the budget for copies.
+        boolean paced = bulk && (host.embedded() || (!replica.view().caughtUp() && replica.position() < backlogEnd));
         CompletableFuture<Step> step = paced
                 ? host.inbound()
                         .run(

@@ -34,6 +34,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -318,14 +319,23 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    int lossesAccepted(ReplicaId id) {
+    /** A store without a note, as one of release 0.2.0, gets one here if its dataset has had no loss. */
+    OptionalInt lossesAccepted(ReplicaId id, Dataset dataset) {
+        OptionalInt noted = notedLosses(id);
+        if (noted.isEmpty() && dataset.getLossesAccepted() == 0) {
+            noteLossesAccepted(id, 0);
+            return OptionalInt.of(0);
+        }
+        return noted;
+    }
+
+    private OptionalInt notedLosses(ReplicaId id) {
         try {
             return children(streamDir(id)).stream()
                     .map(file -> LOSSES_FILE.matcher(file.getFileName().toString()))
                     .filter(Matcher::matches)
                     .mapToInt(name -> Integer.parseInt(name.group(1)))
-                    .max()
-                    .orElse(0);
+                    .max();
         } catch (IOException e) {
             throw failure("list", streamDir(id), e);
         }

@@ -57,7 +57,7 @@ final class StreamPuller {
             if (matches) {
                 review(new SourceRule(replica));
             } else {
-                replica.halt(Halt.logLost(replica, "this replica was away when that was accepted"));
+                replica.halt(Halt.logLost(replica, "it no longer has this replica's last one"));
             }
         });
     }
