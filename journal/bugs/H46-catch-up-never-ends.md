@@ -8,10 +8,11 @@
 floor, which was below the stream's rate.
 
 **Fix.** A replica that has begun to serve catches up outside both servers' budgets, as it already did from a leader or the log.
-An embedded reader stays paced.
+One that doesn't serve yet is paced only up to where its peer stood when it began, since it would otherwise never serve under such
+a stream. An embedded reader stays paced.
 
 **Options.** Leaving such replicas out of the measure of strain would not help while reads keep the budget low.
 
 **Cost.** A region that returns takes one chunk at a time for each replica from its peers, however their reads fare.
 
-**Test.** A case in `RebuildTest`, which failed before the fix. The tester's script no longer shows it.
+**Test.** Two cases in `RebuildTest`, which failed before their fixes. The tester's script no longer shows it.

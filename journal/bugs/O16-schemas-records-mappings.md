@@ -18,8 +18,9 @@ checked again. Checks take at most half of the places for commands.
 
 ## A record that makes a replica throw
 
-**Not reproduced.** No such record is known. Replicas skip and count those that are malformed, and the fuzz tests of records have
-found none that throws. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files with
+**Not reproduced.** No such record is known. Replicas skip and count those that are malformed. `OddRecordsTest` spoils sound records of every
+kind, field by field and byte by byte, and takes them through the screen, the fold, reads, compaction and checkpoints. None of 1.2
+million threw. With the check of appended items taken out, each of its four seeds fails. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files with
 an honest lag.
 
 **Why it stays so.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.

@@ -13,7 +13,8 @@ last record, and lays those puts and deletes on top.
 
 A later `set`, addition or append, or a write with an id, an order or a time to live, depends on what came before. Applying it in
 the command would be a second copy of the servers' rules. The export names those keys, and exits with 1. The writes are safe in
-the log.
+the log. Even the servers' own code could not apply them in the command: such a write is often the retry of a lost one, and
+only the halted replica knows the ids that it has seen.
 
 **Wrong guess.** The first fix left all later writes out, with a note. Writing that export back would have undone them.
 

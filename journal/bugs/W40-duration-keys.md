@@ -7,7 +7,7 @@
 **Cause.** 0.1.0 spelled such a key `60000`, and 0.2.0 spells it `PT1M`. The spelling decides the key's hash and partition.
 
 **Fix.** The spelling is a property of the dataset, `counts_durations`. A state of control format 1 has it on each dataset whose
-schemas mention a duration, wherever that state comes from. The record that goes from format 1 straight to 3 keeps it. Such a key
+schemas mention a duration, wherever that state comes from. The record that ends format 1 keeps it, unless 0.2.0 wrote that. Such a key
 can be given in either spelling.
 
 **What can't be mended.** In a cluster that 0.2.0 has taken to format 2, a dataset may have keys of both spellings, in different
@@ -17,6 +17,10 @@ disappears which that release showed. Its older rows need a new push, as the cha
 **Options.** Reading both spellings is no cure for merges. Taking the logical type out of the schema would change the fingerprint
 that stream records bear.
 
+**Wrong guess.** The first fix expected that record to bear format 3, but a controller goes through format 2. The tester's script
+passed, since it read before the format had changed. Only its export, which it doesn't judge, showed the mark gone.
+
 **Cost.** Clients of 0.2.0 don't know the property, so one that goes from 0.1.0 to this release must not use them on such a dataset.
 
-**Test.** `ReleasedKeysTest`, whose first form was expected to fail before the fix.
+**Test.** `ReleasedKeysTest`, whose first form was expected to fail before the fix, and
+`IdentityTest.aDatasetOfFormatOneKeepsTheSpellingOfItsDurations`.

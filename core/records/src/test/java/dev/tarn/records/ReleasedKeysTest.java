@@ -24,7 +24,8 @@ class ReleasedKeysTest {
         create("old", 1);
         assertThat(key("old", 60_000L)).as("during the upgrade").isEqualTo("60000");
 
-        fold(ControlFold.record(FOUND));
+        fold(ControlFold.record(FOUND.toBuilder().setKnownFormat(3).build(), 2));
+        fold(ControlFold.RAISE_FORMAT);
         create("new", 2);
 
         assertThat(key("old", 60_000L)).isEqualTo("60000");

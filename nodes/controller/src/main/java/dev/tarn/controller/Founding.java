@@ -60,6 +60,7 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
                         Found.newBuilder()
                                 .setLogId(topic.identity())
                                 .setMembers(members)
+                                .setKnownFormat(ControlFold.FORMAT)
                                 .build(),
                         format)
                 .toByteArray();

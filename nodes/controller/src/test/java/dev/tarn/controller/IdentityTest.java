@@ -133,6 +133,22 @@ class IdentityTest {
     }
 
     @Test
+    void aDatasetOfFormatOneKeepsTheSpellingOfItsDurations() {
+        Command.Builder create = CREATE.clone();
+        create.getCreateDatasetBuilder().setSchema("""
+                        {"type": "record", "name": "R", "fields": [
+                          {"name": "id", "type": {"type": "long", "logicalType": "duration-millis"}}]}""").getSpecBuilder().addKeyColumns("id");
+        FakeCluster cluster = new FakeCluster(before -> {
+            before.join(before.admin.create(Topic.CONTROL, 1));
+            before.join(before.admin.create(STREAM, 2));
+            before.join(before.admin.append(
+                    Topic.CONTROL, 0, ControlFold.record(create.build()).toByteArray()));
+        });
+        cluster.loop.runUntil(60_000, () -> States.inFormat(cluster.state(), ControlFold.FORMAT));
+        assertThat(cluster.dataset().getSpec().getCountsDurations()).isTrue();
+    }
+
+    @Test
     void aLogInFormatTwoGoesOnOnceEveryServerKnowsFormatThree() throws IOException {
         FakeCluster cluster = new FakeCluster(before -> {
             before.formatTwoServers.add("west-s3");

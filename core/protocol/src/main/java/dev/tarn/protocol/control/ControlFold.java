@@ -65,7 +65,7 @@ public final class ControlFold {
                     if (!States.upgraded(state)) {
                         MemberRules.found(next, offset, record.getFound());
                         raise(next, record.getFormat());
-                        DurationKeys.settle(next);
+                        DurationKeys.settle(next, record.getFound());
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());

@@ -2,6 +2,7 @@ package dev.tarn.protocol.control;
 
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.Found;
 
 /**
  * Release 0.1.0 spelled a duration in a key as its count, and 0.2.0 as ISO-8601. The spelling decides a key's hash and
@@ -22,9 +23,9 @@ final class DurationKeys {
         return marked.build();
     }
 
-    /** For the record that ends format 1. If it starts format 2, nodes of 0.2.0 fold it too, and they mark nothing. */
-    static void settle(ClusterState.Builder state) {
-        mark(state, States.inFormat(state, 3));
+    /** For the record that ends format 1. If release 0.2.0 wrote it, that release's spelling has taken over. */
+    static void settle(ClusterState.Builder state, Found found) {
+        mark(state, found.getKnownFormat() >= 3);
     }
 
     private static void mark(ClusterState.Builder state, boolean counts) {
