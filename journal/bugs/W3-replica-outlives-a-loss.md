@@ -11,7 +11,7 @@ may lack the fingerprint.
 **Fix.** Each stream store notes how many losses had been accepted when it last matched the log. One with a lower count takes no
 feed until it has compared its last record with the log's, and is dropped if they differ. Replicas feed each other only at
 equal counts. A store of an earlier release has no note, so it is checked once, which finds one that this bug has marked unless
-it has followed the new history since. `tarn verify` finds that one.
+it has followed the new history since.
 
 **Wrong guess.** A store without a note was dropped if it differed. But it may have been through the accepted loss, and hold the
 only copy of a later one: a log that lost its end during the upgrade cost every replica those records, with no halt. It now halts

@@ -2,7 +2,9 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -136,6 +138,24 @@ class LostRecordsTest {
 
         rig.change(dataset -> dataset.setLossesAccepted(2));
         assertAllFollowTheLog();
+    }
+
+    @Test
+    @KnownBug(value = "O4", failsWith = "an answer without the lost write")
+    void aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh() {
+        TestServer w = rig.server("w");
+        w.stop();
+        long offset = rig.put(LOST, "lost");
+        rig.loop.runFor(3_000);
+        rig.replicas().stream().filter(server -> !server.equals(w)).forEach(TestServer::stop);
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        w.start();
+        rig.loop.runFor(10_000);
+
+        GetReply reply = w.read(0, LOST);
+        assertThat(reply.outcomes()[0] == Outcome.ABSENT && reply.lagMs() < 10_000)
+                .as("an answer without the lost write")
+                .isFalse();
     }
 
     @Test
