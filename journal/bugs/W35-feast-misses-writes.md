@@ -8,12 +8,16 @@ row that was created earlier replaced a later one, against Feast's offline store
 **Cause, as reported.** `online_write_batch` makes a session for each thread, and `_written` keeps only the last. `_batches`
 drops the time of creation.
 
-**Open.** No fix has been tried.
+**Fix, for the threads.** A view's session is made under a lock before the write, and kept while any write runs (see W45).
 
-**Test.** Two tests in the Python client's `test_feast_writes.py` are expected to fail.
+**Fix, for the late row.** The order column's field may name a second column, in the property `tarn.ties`. On a tie between two
+puts the fold reads it from both rows, so nothing more is stored. Feast's views have `_created_micros` there. Existing views get it
+with the next `apply`, and are written without it until then. Controllers refuse the property below control format 3.
 
-**Fixed: the threads.** A view's session is made under a lock before the write, and kept while any write runs (see W45). Its test
-passes now. **Still open: the late row.** The order column is one 64-bit number, the event time in microseconds, so it has no room
-for `created_timestamp`; the views that exist are ordered by it already.
+**Options.** Both times don't fit into one 64-bit order. A read before the write would race. A second column in the dataset's
+settings would leave existing views out, as those can't change.
 
-**Rerun.** The script of the threads no longer shows it.
+**Cost.** A tie reads the key's last row. Rows from before the `apply` have no second value, so the later write wins over them.
+
+**Test.** `test_a_process_reads_what_all_its_threads_have_just_written`; `TiesTest`; and
+`test_a_late_row_does_not_replace_its_correction`, which was an expected failure against a mock and now runs on a cluster.

@@ -32,14 +32,47 @@ def driver() -> Any:
     return feast.Entity(name="driver", join_keys=["driver"], value_type=feast.ValueType.INT64)
 
 
-def test_apply_materialize_read_and_tear_down(
-    gateway: str, client: tarn.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    project = f"p{uuid.uuid4().hex}"
+@pytest.fixture
+def project(gateway: str, tmp_path: Path) -> str:
+    name = f"p{uuid.uuid4().hex}"
     (tmp_path / "feature_store.yaml").write_text(
-        f"project: {project}\nprovider: local\nregistry: registry.db\nentity_key_serialization_version: 3\n"
+        f"project: {name}\nprovider: local\nregistry: registry.db\nentity_key_serialization_version: 3\n"
         f"online_store:\n  type: tarn.feast.TarnOnlineStore\n  gateways: [{gateway}]\n  partitions: 2\n"
     )
+    return name
+
+
+def test_a_late_row_does_not_replace_its_correction(project: str, client: tarn.Client, tmp_path: Path) -> None:
+    def row(trips: int, made_hours: int) -> pd.DataFrame:
+        return pd.DataFrame([{"driver": 1, "at": NOON, "made": NOON + timedelta(hours=made_hours), "trips": trips}])
+
+    def after_writing(*rows: pd.DataFrame) -> Any:
+        for written in rows:
+            store.write_to_online_store("stats", written)
+        return store.get_online_features(["stats:trips"], [{"driver": 1}]).to_dict()["trips"]
+
+    row(0, 0).to_parquet(tmp_path / "rows.parquet")
+    stats = view("stats", tmp_path / "rows.parquet", "trips")
+    stats.batch_source.created_timestamp_column = "made"
+    store = feast.FeatureStore(str(tmp_path))
+    store.apply([driver(), stats])
+    # As release 0.2.0 defined it.
+    types = {"_entity_key": "bytes", "_event_micros": "long", "trips": ["null", "bytes"]}
+    fields = [{"name": name, "type": kind} for name, kind in types.items()]
+    dataset = client.records(f"{project}.stats")
+    dataset.drop()
+    dataset.define(["_entity_key"], {"type": "record", "name": "Features", "fields": fields}, order_by="_event_micros")
+    assert after_writing(row(9, 0)) == [9]
+
+    store.apply([driver(), stats])
+    assert after_writing(row(12, 2), row(10, 1)) == [12]
+    assert after_writing(row(13, 3)) == [13]
+    store.teardown()
+
+
+def test_apply_materialize_read_and_tear_down(
+    project: str, client: tarn.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     path = tmp_path / "drivers.parquet"
     rows = [(1, NOON, 2**60 + 1, "é", [0.5, 1.0]), (2, NOON, 7, None, [2.0])]
     pd.DataFrame(rows, columns=COLUMNS).to_parquet(path)

@@ -4,7 +4,7 @@ import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timezone
 from types import SimpleNamespace
 from typing import Any
 
@@ -108,11 +108,3 @@ def test_a_session_that_is_always_refused_lapses(gateway: LaggingGateway, monkey
             store.write(1, 20)
     now[0] += 1700
     store.write(1, 30)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W35")
-def test_a_late_row_does_not_replace_its_correction() -> None:
-    store = Store()
-    store.write(1, 12, created=NOON + timedelta(hours=2))
-    store.write(1, 10, created=NOON + timedelta(hours=1))
-    assert store.clicks(1) == [12]

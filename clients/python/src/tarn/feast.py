@@ -1,7 +1,7 @@
 """A Feast online store. In feature_store.yaml, its type is tarn.feast.TarnOnlineStore.
 
-Each feature view is a dataset, PROJECT.VIEW, ordered by event time. A feature is a column that holds Feast's own
-encoding of its value, so every type comes back exactly.
+Each feature view is a dataset, PROJECT.VIEW, ordered by event time and then by time of creation. A feature is a column
+that holds Feast's own encoding of its value, so every type comes back exactly.
 """
 
 import asyncio
@@ -22,14 +22,17 @@ from feast.infra.online_stores.online_store import OnlineStore
 from feast.infra.supported_async_methods import SupportedAsyncMethods
 from feast.protos.feast.types.Value_pb2 import Value
 from feast.repo_config import FeastConfigBaseModel, RepoConfig
+from pandas import isna
 
 from . import Client, Credentials, Put, Record, Session, TarnError
 
 T = TypeVar("T")
 Row = tuple[datetime | None, dict[str, Value] | None]
+_Rows = list[tuple[bytes, dict[str, Any]]]
 
 _KEY = "_entity_key"
 _TIME = "_event_micros"
+_CREATED = "_created_micros"
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _KEYS_PER_GET = 10_000
 _GETS_PER_CALL = 1_000
@@ -158,10 +161,10 @@ class TarnOnlineStore(OnlineStore):
         self, config: RepoConfig, table: Any, data: list[Any], progress: Callable[[int], Any] | None
     ) -> None:
         with self._link(config).writing(_dataset(config, table)) as session:
-            for puts in _batches(config, data):
-                _write(session, puts)
+            for rows in _batches(config, data):
+                _write(session, rows)
                 if progress:
-                    progress(len(puts))
+                    progress(len(rows))
 
     def online_read(
         self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
@@ -226,7 +229,11 @@ class TarnOnlineStore(OnlineStore):
                 read.rows.extend([_row(record, read.features) for record in batch.values])
 
     def _define(self, config: RepoConfig, view: Any) -> None:
-        fields = [{"name": _KEY, "type": "bytes"}, {"name": _TIME, "type": "long"}]
+        fields: list[dict[str, Any]] = [
+            {"name": _KEY, "type": "bytes"},
+            {"name": _TIME, "type": "long", "tarn.ties": _CREATED},
+            {"name": _CREATED, "type": ["null", "long"], "default": None},
+        ]
         features = [{"name": feature.name, "type": ["null", "bytes"]} for feature in view.features]
         schema = {"type": "record", "name": "Features", "fields": fields + features}
         dataset = self._link(config).client.records(_dataset(config, view))
@@ -309,23 +316,41 @@ def _row(record: Record | None, features: list[str]) -> Row:
     return _EPOCH + timedelta(microseconds=record[_TIME]), values
 
 
-def _batches(config: RepoConfig, data: list[Any]) -> Iterator[list[Put]]:
-    puts: list[Put] = []
+def _batches(config: RepoConfig, data: list[Any]) -> Iterator[_Rows]:
+    rows: _Rows = []
     size = 0
-    for entity_key, values, event_time, _created in data:
+    for entity_key, values, event_time, created in data:
         row = {name: value.SerializeToString() for name, value in values.items()}
         size += sum(len(name) + len(value) for name, value in row.items())
-        # Feast takes a time without a zone for UTC.
-        since_epoch = (event_time if event_time.tzinfo else event_time.replace(tzinfo=timezone.utc)) - _EPOCH
-        puts.append(Put(_key(config, entity_key), {**row, _TIME: since_epoch // timedelta(microseconds=1)}))
-        if len(puts) == _WRITE_ROWS or size >= _WRITE_BYTES:
-            yield puts
-            puts, size = [], 0
-    if puts:
-        yield puts
+        row[_TIME] = _micros(event_time)
+        if not isna(created):
+            row[_CREATED] = _micros(created)
+        rows.append((_key(config, entity_key), row))
+        if len(rows) == _WRITE_ROWS or size >= _WRITE_BYTES:
+            yield rows
+            rows, size = [], 0
+    if rows:
+        yield rows
 
 
-def _write(session: Session[Any], puts: list[Put]) -> None:
+def _micros(moment: datetime) -> int:
+    """Feast takes a time without a zone for UTC."""
+    return ((moment if moment.tzinfo else moment.replace(tzinfo=timezone.utc)) - _EPOCH) // timedelta(microseconds=1)
+
+
+def _write(session: Session[Any], rows: _Rows) -> None:
+    try:
+        _write_patiently(session, [Put(key, row) for key, row in rows])
+    except TarnError as error:
+        if error.code != "INVALID" or _CREATED not in str(error):
+            raise
+        # An earlier release applied the view.
+        for _, row in rows:
+            row.pop(_CREATED, None)
+        _write_patiently(session, [Put(key, row) for key, row in rows])
+
+
+def _write_patiently(session: Session[Any], puts: list[Put]) -> None:
     for pause in _OVERLOAD_PAUSES_S:
         try:
             return session.write(puts)

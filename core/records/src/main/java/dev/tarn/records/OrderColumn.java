@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * and a missing field have no order. What a value gives depends on its own schema alone.
  */
 public final class OrderColumn {
+    /** This property of the column's field names a second column, which decides between puts of equal order. */
+    public static final String TIES = "tarn.ties";
+
     private final Schemas schemas;
     private final String name;
 
@@ -20,6 +23,14 @@ public final class OrderColumn {
 
     /** Refuses a value's schema in which the column is missing, or can't be ordered. */
     static void check(Schema value, String name) {
+        checkType(value, name);
+        Object second = value.getField(name).getObjectProp(TIES);
+        if (second != null) {
+            checkType(value, second.toString());
+        }
+    }
+
+    private static void checkType(Schema value, String name) {
         Schema.Field field = value.getField(name);
         if (field == null) {
             throw new Misfit("orders the dataset's writes, so the schema needs it, outside the key").in(name);
@@ -42,6 +53,31 @@ public final class OrderColumn {
         }
         in.skipFields(record, field.pos());
         return read(field.schema(), in);
+    }
+
+    /** Whether the whole value's schema has a second column for ties. */
+    public boolean breaksTies(ByteBuffer value) {
+        return second(value) != null;
+    }
+
+    /** Whether two whole values have one order, and the first is lower in the second column, which both must have. */
+    public boolean losesTie(ByteBuffer value, ByteBuffer other) {
+        OptionalLong own = ofSecond(value);
+        OptionalLong others = ofSecond(other);
+        return own.isPresent()
+                && others.isPresent()
+                && own.getAsLong() < others.getAsLong()
+                && ofValue(value).equals(ofValue(other));
+    }
+
+    private OptionalLong ofSecond(ByteBuffer value) {
+        String second = second(value);
+        return second == null ? OptionalLong.empty() : new OrderColumn(schemas, second).ofValue(value);
+    }
+
+    private @Nullable String second(ByteBuffer value) {
+        Schema.Field field = schemas.value(ValueCodec.schemaId(value)).getField(name);
+        return field == null ? null : field.getProp(TIES);
     }
 
     /** Of the column's own bytes in a {@code set}. */

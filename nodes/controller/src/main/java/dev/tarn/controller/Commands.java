@@ -16,6 +16,7 @@ import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
+import dev.tarn.records.OrderColumn;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -135,6 +136,7 @@ final class Commands {
         Command command = asked.toBuilder().setCreateDataset(create).build();
         Dataset dataset = States.requireDataset(rehearse(command), command.getDataset(), 0);
         if (create.hasSchema()) {
+            requireUnderstood(create.getSchema());
             DatasetCodec.of(dataset.toBuilder().clearSchemas().build())
                     .schemas()
                     .checkNext(create.getSchema());
@@ -149,6 +151,13 @@ final class Commands {
             boolean raced = TarnException.from(failure).code() == ErrorCode.UNAVAILABLE && schemaCount(command) > known;
             return raced ? addSchema(command) : CompletableFuture.failedFuture(failure);
         });
+    }
+
+    /** Servers of an earlier release would settle ties otherwise. */
+    private void requireUnderstood(String schema) {
+        if (schema.contains('"' + OrderColumn.TIES + '"')) {
+            States.requireFormat(log.state(), 3, "A schema with " + OrderColumn.TIES);
+        }
     }
 
     private int schemaCount(Command command) {
@@ -175,6 +184,7 @@ final class Commands {
             throw new TarnException(
                     ErrorCode.CONFLICT, "The dataset got another schema while the rows were read; try again");
         }
+        requireUnderstood(command.getAddSchema());
         return checkNext(dataset, command.getAddSchema())
                 .thenApply(_ -> command)
                 .exceptionallyCompose(refused -> log.catchUp().thenCompose(_ -> {

@@ -3,12 +3,14 @@ package dev.tarn.server.delta;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
+import dev.tarn.proto.Part;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.records.Totals;
 import dev.tarn.store.StoredWrites;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -22,12 +24,19 @@ final class DeltaBuilder {
     private final Delta start;
     private final Supplier<OptionalLong> pushedOrder;
     private final BooleanSupplier pushed;
+    private final BiPredicate<Part, Delta> losesTie;
 
     /**
      * @param pushed whether the key has a pushed row
      * @param pushedOrder of that row, if the dataset has an order column
+     * @param losesTie whether a put's row gives way to the key's row of the same order
      */
-    DeltaBuilder(Delta start, BooleanSupplier pushed, Supplier<OptionalLong> pushedOrder) {
+    DeltaBuilder(
+            Delta start,
+            BooleanSupplier pushed,
+            Supplier<OptionalLong> pushedOrder,
+            BiPredicate<Part, Delta> losesTie) {
+        this.losesTie = losesTie;
         this.pushed = pushed;
         this.pushedOrder = pushedOrder;
         this.start = start;
@@ -66,6 +75,10 @@ final class DeltaBuilder {
                 ? OptionalLong.of(row.getOrder())
                 : row.getHidesBase() ? OptionalLong.empty() : pushedOrder.get();
         if (write.hasOrder() && write.getOrder() < order.orElse(Long.MIN_VALUE)) {
+            return false;
+        }
+        boolean ties = write.hasOrder() && order.equals(OptionalLong.of(write.getOrder()));
+        if (ties && write.hasRow() && losesTie.test(write.getRow(), row)) {
             return false;
         }
         boolean streamed = row.hasRow() || (!expired && !changes.isEmpty());

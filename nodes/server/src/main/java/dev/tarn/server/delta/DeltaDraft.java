@@ -87,7 +87,8 @@ final class DeltaDraft {
             delta = new DeltaBuilder(
                     before(entry.key()),
                     () -> reader.isPushed(key.toByteArray()),
-                    Suppliers.memoize(() -> pushedOrder(key.toByteArray())));
+                    Suppliers.memoize(() -> pushedOrder(key.toByteArray())),
+                    (put, before) -> losesTie(key.toByteArray(), put, before));
         }
         // The stream store may be ahead of this write.
         long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());
@@ -169,13 +170,26 @@ final class DeltaDraft {
         return pushed == null ? OptionalLong.empty() : orderOf(ByteBuffer.wrap(pushed));
     }
 
+    private boolean losesTie(byte[] key, Part put, Delta before) {
+        OrderColumn order = rules.order();
+        ByteBuffer row = unpacked(put);
+        if (order == null || !order.breaksTies(known(row))) {
+            return false;
+        }
+        byte[] other = before.hasRow()
+                ? PackedValues.unpack(reader.load(key, before.getRow()).toByteArray())
+                : before.getHidesBase() ? null : reader.pushedRow(key);
+        return other != null && order.losesTie(row, known(ByteBuffer.wrap(other)));
+    }
+
+    private ByteBuffer known(ByteBuffer row) {
+        FieldChanges.known(ValueCodec.schemaId(row), rules.codec());
+        return row;
+    }
+
     private OptionalLong orderOf(ByteBuffer row) {
         OrderColumn order = rules.order();
-        if (order == null) {
-            return OptionalLong.empty();
-        }
-        FieldChanges.known(ValueCodec.schemaId(row), rules.codec());
-        return order.ofValue(row);
+        return order == null ? OptionalLong.empty() : order.ofValue(known(row));
     }
 
     void writeTo(FeedChunkBuilder chunk) {
