@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,10 +67,10 @@ class LargeTokenTest {
         return longest;
     }
 
-    private void moveHorizon(UnaryOperator<Horizon.Builder> change) {
+    private void moveHorizon(Consumer<Horizon.Builder> change) {
         cluster.change(state -> {
             Dataset.Builder dataset = state.getDatasetsOrThrow("wide").toBuilder();
-            change.apply(dataset.getHorizonBuilder().setOffset(state.getNextOffset()));
+            change.accept(dataset.getHorizonBuilder().setOffset(state.getNextOffset()));
             state.putDatasets("wide", dataset.build());
         });
     }
