@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_session_that_is_always_refused_lapses`.
+**Test.** See [H57](H57-feast-threads-keep-a-dead-session.md), which replaced this fix.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

@@ -98,18 +98,21 @@ def test_apply_materialize_read_and_tear_down(
 
     async def both_ways_in_a_running_loop() -> list[Any]:
         awaited = await store.get_online_features_async(features, entities)
+        assert awaited.lag_ms > 0
         return [awaited.to_dict(), store.get_online_features(features, entities).to_dict()]
 
     monkeypatch.setattr(Connections, "send", counted)
     answer = store.get_online_features(features, entities)
     assert answer.to_dict() == expected
     assert answer.to_dict(include_event_timestamps=True)["trips__ts"][0] == NOON.timestamp()
+    assert 0 < answer.lag_ms < 2**31
     assert asyncio.run(both_ways_in_a_running_loop()) == [expected, expected]
     assert paths == ["/v1/get"] * 3
 
     late_and_new = [(1, NOON - timedelta(seconds=1), 0, "", [0.0]), (2, NOON + timedelta(seconds=1), 8, "", [0.0])]
     store.write_to_online_store("stats", pd.DataFrame(late_and_new, columns=COLUMNS))
     assert store.get_online_features(["stats:trips"], entities).to_dict()["trips"] == [8, None, 2**60 + 1]
+    assert store.get_online_features(["stats:trips"], entities).lag_ms > 0
     many = store.get_online_features(["stats:trips"], {"driver": list(range(10_005))}).to_dict()["trips"]
     assert many == [None, 2**60 + 1, 8] + [None] * 10_002
 

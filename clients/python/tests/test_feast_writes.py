@@ -29,13 +29,14 @@ class LaggingGateway:
         self.together = threading.Barrier(concurrent_writes)
         self.lock = threading.Lock()
         self.writes: list[Any] = []
-        self.made_again = False
+        self.first_known = 0
 
     def __call__(self, request: httpx.Request) -> httpx.Response:
         body = json.loads(request.content)
         seen = json.loads(body.get("session") or "[]")
-        if self.made_again and seen:
-            return httpx.Response(400, json={"code": "INVALID", "message": "The session is another dataset's"})
+        if any(number < self.first_known for number in seen):
+            message = "The session is not from dataset p.stats, but from another"
+            return httpx.Response(400, json={"error": {"code": "INVALID", "message": message}})
         if "writes" in body:
             with suppress(threading.BrokenBarrierError):
                 self.together.wait(1)
@@ -52,10 +53,8 @@ class LaggingGateway:
 
 
 class Store(TarnOnlineStore):
-    def write(self, user: int, clicks: int, created: datetime | None = None) -> None:
-        self.online_write_batch(
-            CONFIG, VIEW, [(entity(user), {"clicks": Value(int64_val=clicks)}, NOON, created)], None
-        )
+    def write(self, user: int, clicks: int) -> None:
+        self.online_write_batch(CONFIG, VIEW, [(entity(user), {"clicks": Value(int64_val=clicks)}, NOON, None)], None)
 
     def clicks(self, *users: int) -> list[Any]:
         rows = self.online_read(CONFIG, VIEW, [entity(user) for user in users], ["clicks"])
@@ -96,15 +95,13 @@ def test_a_process_reads_what_all_its_threads_have_just_written(gateway: Lagging
     assert store.clicks(1, 2) == [10, 20]
 
 
-def test_a_session_that_is_always_refused_lapses(gateway: LaggingGateway, monkeypatch: pytest.MonkeyPatch) -> None:
-    now = [0.0]
-    monkeypatch.setattr("tarn.feast.time", SimpleNamespace(monotonic=lambda: now[0]))
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_a_dataset_that_is_made_again_gets_a_new_session(gateway: LaggingGateway, reads_first: bool) -> None:
     store = Store()
     store.write(1, 10)
-    gateway.made_again = True
-    for _ in range(2):
-        now[0] += 1700
-        with pytest.raises(tarn.TarnError):
-            store.write(1, 20)
-    now[0] += 1700
-    store.write(1, 30)
+    gateway.first_known = len(gateway.writes)
+    if reads_first:
+        assert store.clicks(1) == [None]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda user: store.write(user, 20), range(8)))
+    assert store.clicks(*range(8)) == [20] * 8

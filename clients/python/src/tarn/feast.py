@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 from feast.infra.key_encoding_utils import serialize_entity_key
@@ -24,7 +25,7 @@ from feast.protos.feast.types.Value_pb2 import Value
 from feast.repo_config import FeastConfigBaseModel, RepoConfig
 from pandas import isna
 
-from . import Client, Credentials, Put, Record, Session, TarnError
+from . import Batch, Client, Credentials, Put, Record, Session, TarnError
 
 T = TypeVar("T")
 Row = tuple[datetime | None, dict[str, Value] | None]
@@ -42,6 +43,7 @@ _WRITE_BYTES = 2 << 20
 _OVERLOAD_PAUSES_S = (0.5, 1, 2, 4, 8, 16)
 # After this long a saved write is readable everywhere, with no session.
 _FRESH_S = 10
+_FOREIGN_SESSION = "The session is not from dataset "
 
 
 class TarnOnlineStoreConfig(FeastConfigBaseModel):
@@ -88,6 +90,8 @@ class _RequestRegistry:
 
 
 _gathering: ContextVar[_Gathering | None] = ContextVar("gathering", default=None)
+# Of the answers for the request that is under way.
+_lags_ms: ContextVar[list[int] | None] = ContextVar("lags_ms", default=None)
 
 
 @dataclass
@@ -105,20 +109,37 @@ class _Link:
         self._lock = threading.Lock()
         self._written: dict[str, _Writes] = {}
 
-    @contextmanager
-    def writing(self, name: str) -> Iterator[Session[Any]]:
+    def write(self, name: str, rows: _Rows) -> None:
         with self._lock:
             writes = self._written[name] = self._recent(name) or _Writes(self.client.records(name).session())
             writes.running += 1
         try:
-            yield writes.session
-            # A session that only fails must lapse: its dataset may have been made again.
+            _write(writes.session, rows)
             writes.ended = time.monotonic()
         finally:
             with self._lock:
                 writes.running -= 1
 
-    def reader(self, name: str) -> Any:
+    def in_sessions(self, names: Sequence[str], call: Callable[[], T]) -> T:
+        """A dataset that was made again refuses the session of its predecessor, and the call then gets new ones."""
+        used = {name: self._written.get(name) for name in names}
+        try:
+            return call()
+        except TarnError as error:
+            if error.code != "INVALID" or _FOREIGN_SESSION not in error.message:
+                raise
+            with self._lock:
+                for name, writes in used.items():
+                    if f"{_FOREIGN_SESSION}{name}," in error.message and self._written.get(name) is writes:
+                        self.forget(name)
+            if all(self._written.get(name) is writes for name, writes in used.items()):
+                raise
+        return self.in_sessions(names, call)
+
+    def get_many(self, gets: list[tuple[str, list[bytes], list[str]]]) -> list[Batch[Any]]:
+        return self.client.get_many([(self._reader(name), keys, fields) for name, keys, fields in gets])
+
+    def _reader(self, name: str) -> Any:
         """It shows what this process has just written."""
         dataset, writes = self.client.records(name), self._recent(name)
         return dataset.session(writes.session.token) if writes else dataset
@@ -160,11 +181,11 @@ class TarnOnlineStore(OnlineStore):
     def online_write_batch(
         self, config: RepoConfig, table: Any, data: list[Any], progress: Callable[[int], Any] | None
     ) -> None:
-        with self._link(config).writing(_dataset(config, table)) as session:
-            for rows in _batches(config, data):
-                _write(session, rows)
-                if progress:
-                    progress(len(rows))
+        link, name = self._link(config), _dataset(config, table)
+        for rows in _batches(config, data):
+            link.in_sessions([name], partial(link.write, name, rows))
+            if progress:
+                progress(len(rows))
 
     def online_read(
         self, config: RepoConfig, table: Any, entity_keys: list[Any], requested_features: list[str] | None = None
@@ -191,7 +212,8 @@ class TarnOnlineStore(OnlineStore):
         """Several views go through Feast's async path, which alone asks for all before it needs the first answer."""
         request = config, features, entity_rows, _RequestRegistry(registry), *args
         if self._is_one_stored_view(config, features):
-            return super().get_online_features(*request, **kwargs)
+            with _noting_lags() as lags_ms:
+                return _with_lag(super().get_online_features(*request, **kwargs), lags_ms)
         return _finish(self._gather(True, *request, **kwargs))
 
     async def get_online_features_async(
@@ -209,7 +231,8 @@ class TarnOnlineStore(OnlineStore):
     async def _gather(self, may_block: bool, /, *args: Any, **kwargs: Any) -> Any:
         outer = _gathering.set(_Gathering(may_block))
         try:
-            return await super().get_online_features_async(*args, **kwargs)
+            with _noting_lags() as lags_ms:
+                return _with_lag(await super().get_online_features_async(*args, **kwargs), lags_ms)
         finally:
             _gathering.reset(outer)
 
@@ -224,9 +247,12 @@ class TarnOnlineStore(OnlineStore):
         link = self._link(config)
         self._stored_views.update((config.project, read.view.name) for read in reads)
         for call in _calls(reads):
-            gets = [(link.reader(_dataset(config, read.view)), keys, [_TIME, *read.features]) for read, keys in call]
-            for (read, _), batch in zip(call, link.client.get_many(gets), strict=True):
+            gets = [(_dataset(config, read.view), keys, [_TIME, *read.features]) for read, keys in call]
+            batches = link.in_sessions([name for name, _, _ in gets], partial(link.get_many, gets))
+            for (read, _), batch in zip(call, batches, strict=True):
                 read.rows.extend([_row(record, read.features) for record in batch.values])
+                if (lags_ms := _lags_ms.get()) is not None:
+                    lags_ms.append(batch.lag_ms)
 
     def _define(self, config: RepoConfig, view: Any) -> None:
         fields: list[dict[str, Any]] = [
@@ -261,6 +287,21 @@ class TarnOnlineStore(OnlineStore):
             credentials = options.password_file and Credentials(options.password_file, options.ca_file)
             _links.setdefault(key, _Link(Client(options.gateways, credentials=credentials)))
         return _links[key]
+
+
+@contextmanager
+def _noting_lags() -> Iterator[list[int]]:
+    lags_ms: list[int] = []
+    outer = _lags_ms.set(lags_ms)
+    try:
+        yield lags_ms
+    finally:
+        _lags_ms.reset(outer)
+
+
+def _with_lag(response: Any, lags_ms: list[int]) -> Any:
+    response.lag_ms = max(lags_ms, default=0)
+    return response
 
 
 def _finish(work: Coroutine[Any, Any, T]) -> T:

@@ -113,7 +113,15 @@ public final class RecordDataset {
         });
     }
 
-    /** One key's vector, or null if the key is absent or its vector is null or empty. */
+    /** One key's vector. Its value is null if the key is absent or its vector is null or empty. */
+    public ValueResult<float[]> getVector(Object key, String field, ReadOptions options) {
+        Vectors one = await(getVectorsAsync(Collections.singletonList(key), field, options));
+        return new ValueResult<>(one.get(0), one.version(), one.lagMs());
+    }
+
+    /** @deprecated It reports no version and no lag. Give {@link ReadOptions#DEFAULT} as a third argument. */
+    @Deprecated
+    @SuppressWarnings("InlineMeSuggester")
     public float @Nullable [] getVector(Object key, String field) {
         return getVectors(Collections.singletonList(key), field).get(0);
     }

@@ -143,6 +143,7 @@ final class RedisConnection extends Connection<RedisCommand> {
                 yield open == null ? Inputs.invalid(command.name() + " without MULTI") : Resp.OK;
             }
             case "TARN.SESSION" -> sessions.answer(command);
+            case "TARN.LAG" -> reads.takeLagMs(command);
             default -> handshake.answer(command);
         };
     }

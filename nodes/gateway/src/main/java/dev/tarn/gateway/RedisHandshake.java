@@ -158,6 +158,6 @@ final class RedisHandshake {
     private static TarnException unknown(String name) {
         return invalid(
                 "unknown command " + Inputs.quote(name) + ": Tarn supports GET, MGET, EXISTS, HGET, HMGET, HGETALL,"
-                        + " SET, MSET, HSET, HDEL, DEL, TARN.MGET, TARN.SCORE and TARN.SESSION");
+                        + " SET, MSET, HSET, HDEL, DEL, TARN.MGET, TARN.SCORE, TARN.LAG and TARN.SESSION");
     }
 }

@@ -12,12 +12,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the reads of one Redis connection, in its sessions. */
-record RedisReads(Datasets datasets, RedisSessions sessions) {
+final class RedisReads {
+    private static final long NO_READ = -1;
+
+    private final Datasets datasets;
+    private final RedisSessions sessions;
+    private final AtomicLong worstLagMs = new AtomicLong(NO_READ);
+
     private record Source(String dataset, @Nullable View view) {}
 
     private record Batch(List<RedisKey> keys, CompletableFuture<IntFunction<Found>> found) {
@@ -26,6 +33,19 @@ record RedisReads(Datasets datasets, RedisSessions sessions) {
             keys.add(key);
             return () -> found.join().apply(index);
         }
+    }
+
+    RedisReads(Datasets datasets, RedisSessions sessions) {
+        this.datasets = datasets;
+        this.sessions = sessions;
+    }
+
+    /** TARN.LAG. The replies of Redis's own commands have no room for a lag. */
+    @Nullable
+    Long takeLagMs(RedisCommand command) {
+        command.require(command.size() == 0);
+        long lagMs = worstLagMs.getAndSet(NO_READ);
+        return lagMs == NO_READ ? null : lagMs;
     }
 
     /** Fetches the keys in one batch-get for each dataset and view. Each reply is made when it is taken from the list. */
@@ -58,7 +78,10 @@ record RedisReads(Datasets datasets, RedisSessions sessions) {
                                 .toList(),
                         source.view(),
                         ReadOptions.in(session))
-                .thenAccept(result -> batch.found().complete(found(result, source.view(), session)));
+                .thenAccept(result -> {
+                    worstLagMs.accumulateAndGet(result.lagMs(), Math::max);
+                    batch.found().complete(found(result, source.view(), session));
+                });
     }
 
     private static IntFunction<Found> found(ReadResult<byte[]> result, @Nullable View view, Session session) {

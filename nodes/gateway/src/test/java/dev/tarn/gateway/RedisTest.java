@@ -44,6 +44,12 @@ class RedisTest {
     }
 
     @Test
+    void theLagOfPlainReadsCanBeAskedFor() throws IOException {
+        assertThat(gateway.redis("TARN.LAG\nGET blobs:k\nHGET members:1 name\nTARN.LAG\nTARN.LAG\n"))
+                .isEqualTo("$-1 $-1 $-1 :40 $-1");
+    }
+
+    @Test
     void opaqueBytesPassUnchanged() throws IOException {
         String key = "blobs:\u00ff:\u0000";
         assertThat(gateway.redis(command("SET", key, "\u00fe\n") + command("MGET", key, "members:1")))

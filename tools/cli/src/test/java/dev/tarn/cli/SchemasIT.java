@@ -249,7 +249,11 @@ class SchemasIT {
         assertThat(vectors.get(1)).containsExactly(3, 4);
         assertThatThrownBy(() -> await(rows.getVectorsAsync(List.of(1, 4), "v", inSession())))
                 .hasMessageContaining("has 1 elements");
-        assertThatThrownBy(() -> rows.getVector(9, "n")).hasMessageContaining("a vector is");
+        assertThat(rows.getVector(1, "v", inSession())).satisfies(one -> {
+            assertThat(one.value()).isEqualTo(vectors.get(3));
+            assertThat(one.lagMs()).isPositive();
+        });
+        assertThatThrownBy(() -> rows.getVector(9, "n", ReadOptions.DEFAULT)).hasMessageContaining("a vector is");
     }
 
     private static RecordDataset create(String name, String schema) {
