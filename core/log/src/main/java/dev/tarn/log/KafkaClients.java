@@ -63,7 +63,7 @@ public final class KafkaClients {
     Producer<byte[], byte[]> producer(Lane lane, TopicIdentities identities) {
         Map<String, Object> settings = producerSettings(lane);
         settings.put(ProducerConfig.PARTITIONER_CLASS_CONFIG, TopicIdentities.Peek.class);
-        KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(settings, identities, new ByteArraySerializer());
+        KafkaProducer<byte[], byte[]> producer = SteadyProducers.create(settings, identities);
         bootstraps.ifPresent(current -> current.guide(producer));
         return producer;
     }
