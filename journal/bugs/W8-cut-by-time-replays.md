@@ -10,12 +10,17 @@
 addition or append without an event time refuses the push before it loads anything. Checkpoints hold exactly what lies below
 their cut, and need no check.
 
-**Still open, for puts.** A put or a `set` from that second still wins over the pushed row. The log nodes prove only that their
-time is within 0.5 s of most regions' clocks, and nothing proves how near those are to the job's. A narrower span needs a
-history of how closely the clocks agreed, kept by every log node. Without one it would risk a late cut, which hides saved
-writes. `tarn cut` is exact.
+**Fix, for puts.** Each log node keeps, in at most 16 spans, how far its time can have been behind the furthest wall clock that
+agreed with it, the reading's error included. While a majority of regions agrees, one of those clocks is right. The cut lies early
+by the worst bound around the time, in steps of 25 ms. A write whose event time isn't before the push's stays above the cut.
+
+**No more is possible.** A clock can be read across regions only to within half a round trip, and a later cut would hide saved
+writes. The full second remains where nothing is proven: a log node doesn't answer, has restarted or was retired, or no majority
+agreed. The record could be kept across restarts; that was not done. The refusal of additions keeps its second, since nothing
+bounds the job's own clock. `tarn cut` is exact.
 
 **Cost.** A dataset with steady additions that have no event time can no longer be pushed as of a time, an age or its rewind.
+A job whose clock is ahead of every log node's no longer has a second of grace.
 
 **Test.** `DoubtfulCutsTest.aMergeWithoutAnEventTimeNearTheTimeRefusesThePush` failed before.
-`aPutFromJustBeforeTheTimeLiesBelowTheCut` is expected to fail.
+`aPutFromJustBeforeTheTimeLiesBelowTheCut` was an expected failure, and now gives the log nodes a bound. `ClockErrorsTest`.

@@ -1,6 +1,7 @@
 package dev.tarn.broker;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tarn.broker.Timekeeping.Heard;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -52,6 +54,7 @@ final class Timekeeper implements AutoCloseable {
     private final Roster roster;
     private final Path file;
     private final Timekeeping keeping;
+    private final ClockErrors errors = new ClockErrors();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tarn-log-clock").daemon().factory());
     private final CompletableFuture<SteeredTime> time = new CompletableFuture<>();
@@ -93,7 +96,10 @@ final class Timekeeper implements AutoCloseable {
         boolean set = time.isDone();
         ClockReport.Builder report = standing.toBuilder().setWallMs(System.currentTimeMillis());
         keptOffsetMs.ifPresent(offsetMs -> report.setKeptMs(monotonicMs() + offsetMs));
-        return (set ? report.setLogMs(time.join().milliseconds()) : report).build();
+        if (set) {
+            report.setLogMs(time.join().milliseconds()).addAllErrors(errors.until(report.getLogMs()));
+        }
+        return report.build();
     }
 
     private double skewSeconds() {
@@ -106,6 +112,8 @@ final class Timekeeper implements AutoCloseable {
             List<Heard> heard = hear(transport);
             Long sinceMs = wantedSinceMs;
             if (time.isDone()) {
+                // First, since a correction would hide how far off the time has been.
+                errors.note(time.join(), heard, roster.majority(), memberNames());
                 keeping.steer(heard);
             } else if (sinceMs != null) {
                 keeping.tryToStart(heard, monotonicMs() - sinceMs);
@@ -121,6 +129,10 @@ final class Timekeeper implements AutoCloseable {
         } catch (IOException | RuntimeException failure) {
             warn("Keeping the log's time failed: " + failure);
         }
+    }
+
+    private Set<String> memberNames() {
+        return roster.nodes().stream().map(NodeConfig::name).collect(toSet());
     }
 
     private List<NodeConfig> asked() {

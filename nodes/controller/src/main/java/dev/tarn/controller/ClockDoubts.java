@@ -2,7 +2,6 @@ package dev.tarn.controller;
 
 import dev.tarn.log.StreamMarks;
 import dev.tarn.proto.Call;
-import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Nothing;
 import dev.tarn.protocol.ErrorCode;
@@ -14,14 +13,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Tells in which spans of time the log may have stamped records wrongly. */
+/** Tells in which spans of time the log may have stamped records wrongly, and by how much. */
 public interface ClockDoubts {
     /** For a log that has no log nodes. */
     ClockDoubts NONE = () -> CompletableFuture.completedFuture(List.of());
 
     long TIMEOUT_MS = 1_500;
 
-    CompletableFuture<List<ClockDoubt>> ask();
+    /** A report for each log node. That of one which didn't answer is empty. */
+    CompletableFuture<List<ClockReport>> ask();
 
     /** Log nodes pass their doubts on to each other, so those that are down needn't answer. */
     static ClockDoubts of(Supplier<List<NodeConfig>> logNodes, Transport transport) {
@@ -36,8 +36,7 @@ public interface ClockDoubts {
                         throw new TarnException(ErrorCode.UNAVAILABLE, "No log node says how its clock stands");
                     }
                     return answers.stream()
-                            .flatMap(Optional::stream)
-                            .flatMap(report -> report.getDoubtsList().stream())
+                            .map(answer -> answer.orElse(ClockReport.getDefaultInstance()))
                             .toList();
                 });
     }

@@ -6,6 +6,8 @@ import dev.tarn.log.ClockReading;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.ClockError;
+import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
@@ -18,6 +20,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -190,23 +193,56 @@ final class Cuts {
                     "an existing Kafka stamps writes by its brokers' clocks, and nothing shows whether those were right");
         }
         checkAgreement(survey, timeMs);
-        CompletableFuture<List<Long>> from = find(survey, begin, timeMs, -SLACK_MS);
-        // A checkpoint holds exactly what lies below its cut, wherever that is. Opaque values take no additions.
-        boolean exact = begin.hasCheckpointOf();
-        CompletableFuture<List<Long>> to = exact || survey.dataset.getSpec().getKeyColumnsCount() == 0
-                ? from
-                : find(survey, begin, timeMs, SLACK_MS);
-        CompletableFuture<List<Long>> cut = world.clockDoubts().ask().thenCompose(doubts -> {
-            doubts.forEach(doubt -> checkOutside(doubt, timeMs));
-            checkPast(timeMs, nowMs);
-            return from;
-        });
-        return exact
-                ? cut
-                : cut.thenCompose(_ -> to)
-                        .thenComposeAsync(
-                                ends -> new DoubtfulSpan(world, survey.dataset, timeMs).check(from.join(), ends), loop)
-                        .thenCompose(_ -> cut);
+        return world.clockDoubts()
+                .ask()
+                .thenComposeAsync(
+                        reports -> {
+                            reports.stream()
+                                    .flatMap(report -> report.getDoubtsList().stream())
+                                    .forEach(doubt -> checkOutside(doubt, timeMs));
+                            checkPast(timeMs, nowMs);
+                            return cutAt(survey, begin, timeMs, reports);
+                        },
+                        loop);
+    }
+
+    private CompletableFuture<List<Long>> cutAt(
+            Survey survey, BeginPush begin, long timeMs, List<ClockReport> reports) {
+        if (begin.hasCheckpointOf()) {
+            // It holds exactly what lies below its cut, wherever that is.
+            return find(survey, begin, timeMs, -SLACK_MS);
+        }
+        // A rewind counts from a reading of the log's time, which has an error of its own.
+        long earlyMs = begin.hasTimeMs()
+                ? reports.stream()
+                        .mapToLong(report -> behindMs(report, timeMs))
+                        .max()
+                        .orElse(SLACK_MS)
+                : SLACK_MS;
+        if (survey.dataset.getSpec().getKeyColumnsCount() == 0) {
+            // Opaque values take no additions.
+            return find(survey, begin, timeMs, -earlyMs);
+        }
+        return find(survey, begin, timeMs, -SLACK_MS)
+                .thenCombine(find(survey, begin, timeMs, SLACK_MS), Map::entry)
+                .thenComposeAsync(
+                        span -> new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs)
+                                .cut(span.getKey(), span.getValue()),
+                        loop);
+    }
+
+    /** How much earlier than the time a log node can have stamped a write that was sent after it. */
+    private static long behindMs(ClockReport report, long timeMs) {
+        long fromMs = timeMs - SLACK_MS;
+        long untilMs = Math.min(timeMs, report.getLogMs());
+        List<ClockError> near = report.getErrorsList().stream()
+                .filter(span -> span.getUntilMs() >= fromMs && span.getFromMs() <= untilMs)
+                .toList();
+        return near.isEmpty()
+                        || near.getFirst().getFromMs() > fromMs
+                        || near.getLast().getUntilMs() < untilMs
+                ? SLACK_MS
+                : near.stream().mapToLong(ClockError::getBehindMs).max().orElseThrow();
     }
 
     /** The first records from this far after the time. */

@@ -12,13 +12,14 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.runtime.Loop;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads the records that no clock can place before or after a push's as-of time, and refuses the push if its cut could
- * hide one of them or count one twice. For one check, on the loop.
+ * Reads the records around a push's as-of time, and cuts before the first that may be later. It refuses the push if that
+ * could hide one of them or count one twice. For one cut, on the loop.
  */
 final class DoubtfulSpan {
     private static final int PARTITIONS_AT_ONCE = 32;
@@ -30,9 +31,13 @@ final class DoubtfulSpan {
     private final Version current;
     private final long timeMs;
     private final CompletableFuture<Void> verdict = new CompletableFuture<>();
+    private final long earlyMs;
+    private final List<Long> cut = new ArrayList<>();
     private int nextPartition;
 
-    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs) {
+    /** @param earlyMs how far the log's stamps may be behind */
+    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs) {
+        this.earlyMs = earlyMs;
         loop = world.loop();
         log = world.log();
         this.dataset = dataset;
@@ -41,11 +46,12 @@ final class DoubtfulSpan {
     }
 
     /** The span is [from, to) in each partition. The fold raises a cut to the current version's, so it reaches that far too. */
-    CompletableFuture<Void> check(List<Long> from, List<Long> to) {
+    CompletableFuture<List<Long>> cut(List<Long> from, List<Long> to) {
         if (timeMs < current.getAsOfMs()) {
             // The fold refuses it.
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(from);
         }
+        cut.addAll(to);
         CompletableFuture<?>[] readers = new CompletableFuture<?>[PARTITIONS_AT_ONCE];
         Arrays.setAll(
                 readers,
@@ -54,7 +60,7 @@ final class DoubtfulSpan {
                     return null;
                 }));
         CompletableFuture.allOf(readers).thenRun(() -> verdict.complete(null));
-        return verdict;
+        return verdict.thenApply(_ -> List.copyOf(cut));
     }
 
     private CompletableFuture<Void> checkRest(List<Long> from, List<Long> to) {
@@ -64,7 +70,7 @@ final class DoubtfulSpan {
             if (from.get(partition) < end) {
                 Log.Cursor cursor =
                         log.open(Topic.stream(dataset.getId()), partition, from.get(partition), LogRecord.NO_EPOCH);
-                return read(cursor, current.getCut(partition), end)
+                return read(cursor, partition, end)
                         .whenComplete((_, _) -> cursor.close())
                         .thenComposeAsync(_ -> checkRest(from, to), loop);
             }
@@ -72,7 +78,7 @@ final class DoubtfulSpan {
         return CompletableFuture.completedFuture(null);
     }
 
-    private CompletableFuture<Void> read(Log.Cursor cursor, long currentCut, long end) {
+    private CompletableFuture<Void> read(Log.Cursor cursor, int partition, long end) {
         CompletableFuture<List<LogRecord>> next = cursor.next().exceptionally(failure -> {
             throw new TarnException(ErrorCode.UNAVAILABLE, "Reading the records around the cut failed", failure);
         });
@@ -85,22 +91,28 @@ final class DoubtfulSpan {
                     timer.cancel();
                     records.stream()
                             .filter(record -> record.offset() < end)
-                            .forEach(record -> judge(record, currentCut));
+                            .forEach(record -> judge(record, partition));
                     return records.getLast().offset() + 1 >= end || verdict.isDone()
                             ? CompletableFuture.completedFuture(null)
-                            : read(cursor, currentCut, end);
+                            : read(cursor, partition, end);
                 },
                 loop);
     }
 
-    private void judge(LogRecord logged, long currentCut) {
+    private void judge(LogRecord logged, int partition) {
+        if (logged.appendTimeMs() >= timeMs - earlyMs) {
+            cutBefore(logged, partition);
+        }
         StreamRecord record;
         try {
             record = StreamRecord.parseFrom(logged.value());
         } catch (InvalidProtocolBufferException skippedByAllReplicas) {
             return;
         }
-        if (logged.offset() < currentCut) {
+        if (record.hasEventMs() && record.getEventMs() >= timeMs) {
+            cutBefore(logged, partition);
+        }
+        if (logged.offset() < current.getCut(partition)) {
             if (!record.hasHeartbeat() && logged.appendTimeMs() > timeMs) {
                 throw refusal("which is before the cut of version " + current.getNumber()
                         + ". Give a later --as-of; only a rollback brings older data back");
@@ -111,6 +123,10 @@ final class DoubtfulSpan {
                     + " before the job reads its inputs, and give its text to --as-of; or give each such write its"
                     + " event time");
         }
+    }
+
+    private void cutBefore(LogRecord logged, int partition) {
+        cut.set(partition, Math.min(cut.get(partition), logged.offset()));
     }
 
     private TarnException refusal(String reason) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClockError;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.FieldUpdates;
@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 class DoubtfulCutsTest {
     private static final Topic STREAM = Topic.stream(DATASET_ID);
     private static final Nothing NOTHING = Nothing.getDefaultInstance();
+    private static final StreamRecord PUT =
+            StreamRecord.newBuilder().setPut(ByteString.EMPTY).build();
     private static final StreamRecord DELETE =
             StreamRecord.newBuilder().setDelete(true).build();
     private static final StreamRecord HEARTBEAT =
@@ -122,13 +124,41 @@ class DoubtfulCutsTest {
         assertThat(begin(at(cluster.wallMs())).getCut(0)).isEqualTo(first);
     }
 
+    private void clocksWereBehindByAtMost(int behindMs, long fromMs) {
+        cluster.clockErrors.add(ClockError.newBuilder()
+                .setFromMs(fromMs)
+                .setUntilMs(cluster.wallMs() + 600_000)
+                .setBehindMs(behindMs)
+                .build());
+    }
+
     @Test
-    @KnownBug(value = "W8", failsWith = "the earlier put")
     void aPutFromJustBeforeTheTimeLiesBelowTheCut() {
-        long offset = write(StreamRecord.newBuilder().setPut(ByteString.EMPTY).build());
-        long asOfMs = cluster.wallMs() + 200;
+        clocksWereBehindByAtMost(50, 0);
+        long offset = write(PUT);
+        long savedMs = cluster.wallMs();
         cluster.loop.runFor(2_000);
-        assertThat(begin(at(asOfMs)).getCut(0)).as("the earlier put").isGreaterThan(offset);
+        assertThat(begin(at(savedMs + 200)).getCut(0)).isGreaterThan(offset);
+        assertThat(begin(at(savedMs + 40)).getCut(0)).isEqualTo(offset);
+    }
+
+    @Test
+    void theCutIsASecondEarlyWhereNoLogNodeCanSayMore() {
+        long offset = write(PUT);
+        long asOfMs = cluster.wallMs() + 900;
+        clocksWereBehindByAtMost(50, asOfMs - 500);
+        cluster.loop.runFor(2_000);
+        assertThat(begin(at(asOfMs)).getCut(0)).isEqualTo(offset);
+    }
+
+    @Test
+    void anEventFromAfterTheTimeIsNotHiddenThoughItWasSavedJustBefore() {
+        clocksWereBehindByAtMost(50, 0);
+        write(PUT);
+        long asOfMs = cluster.wallMs() + 500;
+        long offset = write(ADD.toBuilder().setEventMs(asOfMs).build());
+        cluster.loop.runFor(2_000);
+        assertThat(begin(at(asOfMs)).getCut(0)).isEqualTo(offset);
     }
 
     @Test

@@ -9,6 +9,8 @@ import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.AbortCause;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockDoubt;
+import dev.tarn.proto.ClockError;
+import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.Dataset;
@@ -60,6 +62,7 @@ final class FakeCluster implements Transport {
 
     final VirtualLoop loop = new VirtualLoop();
     final List<ClockDoubt> doubts = new ArrayList<>();
+    final List<ClockError> clockErrors = new ArrayList<>();
     long wallErrorMs;
     boolean deletesFail;
     Executor schemaChecks = Runnable::run;
@@ -186,7 +189,11 @@ final class FakeCluster implements Transport {
         Controller.Environment environment = new Controller.Environment(
                 loop.pausable(() -> paused.contains(name)),
                 () -> Instant.ofEpochMilli(wallMs() + wallErrorMs),
-                () -> CompletableFuture.completedFuture(doubts),
+                () -> CompletableFuture.completedFuture(List.of(ClockReport.newBuilder()
+                        .setLogMs(wallMs())
+                        .addAllDoubts(doubts)
+                        .addAllErrors(clockErrors)
+                        .build())),
                 connection,
                 Reflection.newProxy(
                         LogAdmin.class,
