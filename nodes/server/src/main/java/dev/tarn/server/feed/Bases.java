@@ -97,7 +97,10 @@ final class Bases {
         if (pushId == 0) {
             return Optional.of(Beneath.of(null, cut));
         }
-        return get(pushId).flatMap(hosted -> hosted.whole().flatMap(base -> beneath(hosted.push(), base, cut)));
+        // After a restart the saved control state may be older than a sealed base.
+        return get(pushId)
+                .filter(hosted -> hosted.push().hasManifest())
+                .flatMap(hosted -> hosted.whole().flatMap(base -> beneath(hosted.push(), base, cut)));
     }
 
     private Optional<Beneath> beneath(Push push, Base base, long cut) {
