@@ -15,4 +15,4 @@ row of over an eighth of the heap is refused as `TOO_LARGE`.
 **Cost.** On a heap under 1.5 GiB large reads run one at a time. It was not timed.
 
 **Test.** `GrownRowsTest.theSmallFieldsOfARowThatNoReplyHoldsCanBeRead`, which was expected to fail before, and
-`AsideReadsTest.largeReadsOfAllDatasetsTakeTurnsOnASmallHeap`.
+`AsideReadsTest.largeReadsOfAllDatasetsTakeTurnsOnASmallHeap`. Neither script shows the bug.

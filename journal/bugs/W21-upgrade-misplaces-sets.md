@@ -22,4 +22,4 @@ a time would drop saved additions after a push as of `now`. Guessing from a roun
 
 **Test.** A case in `UpgradedRowsTest`, which was expected to fail before the fix. For the late addition, 
 `ControlFoldTest.eventsThatAPushOfTheFirstFormatMayHaveAreRefusedUntilTheNext`.
-`upgrade_misplaces_renamed_sets.py` no longer shows it.
+`upgrade_misplaces_renamed_sets.py` no longer shows it. A copy of `upgrade_counts_late_events_twice.py` that accepts the refusal passes.

@@ -26,9 +26,11 @@ log may have lost a checkpoint's own blocks, and since a checkpoint of 0.2.0 sti
 **Wrong guess.** An ordered put lost its order on becoming a delta, so a late `set` counted. `StreamModelTest` found it.
 
 **Cost.** Keys that were written after the cut are now in the checkpoint as well as in the stream, so it can be as large as the
-stream store. Its writer pins that store's files meanwhile, as an export does, but no longer folds a second store of deltas.
+stream store. Its writer pins that store's files meanwhile, as an export does, but no longer folds a second store of deltas. A
+snapshot used to keep all later garbage too, which a slow checkpoint could not afford (`StreamBoundsTest.aSnapshotKeepsNoFileFromAfterIt`).
 `explain` lists fewer writes. No checkpoint is made until the cluster is in control format 3. An acceptance costs the
 checkpoints that it gives up, and with a canary on trial over one, that has to end first. None of this was timed.
 
 **Test.** `CheckpointLossTest`, of whose eight cases six failed before the fix. For the acceptance,
-`ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`.
+`ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`. The tester's second
+script, with the version beneath retired, doesn't show the bug.

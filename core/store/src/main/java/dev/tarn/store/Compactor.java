@@ -19,10 +19,10 @@ final class Compactor {
     private final StreamFiles files;
     private final CompactionPolicy policy;
     private final StreamTable table;
-    /** Merged already, but kept for the snapshots. Guarded by the table's lock, as is their count. */
+    /** Merged already, but kept for the snapshots. Guarded by the table's lock, as are those. */
     private final List<Segment> retired = new ArrayList<>();
 
-    private int snapshots;
+    private final List<StreamTable> snapshots = new ArrayList<>();
     private volatile long writtenBytes;
 
     Compactor(StreamFiles files, CompactionPolicy policy, StreamTable table) {
@@ -35,22 +35,26 @@ final class Compactor {
         return writtenBytes;
     }
 
-    /** The segments to merge next, or none. Call it holding the table's lock, like the four below. */
+    /** The segments to merge next, or none. Call it holding the table's lock, like the five below. */
     List<Segment> choose(long trim) {
         List<Segment> trimmed = CompactionPolicy.trimmed(table.segments(), trim);
         return trimmed.isEmpty() ? policy.choose(table, this::shortOfRoom) : trimmed;
     }
 
     boolean hasChores() {
-        return withoutHints().isPresent() || (snapshots == 0 && !retired.isEmpty());
+        return withoutHints().isPresent() || retired.stream().anyMatch(this::isUnused);
     }
 
     int snapshots() {
-        return snapshots;
+        return snapshots.size();
     }
 
-    void countSnapshots(int change) {
-        snapshots += change;
+    void pin(StreamTable snapshot) {
+        snapshots.add(snapshot);
+    }
+
+    void unpin(StreamTable snapshot) {
+        snapshots.remove(snapshot);
     }
 
     void close() {
@@ -150,12 +154,17 @@ final class Compactor {
     private boolean deleteRetired() {
         List<Segment> unused;
         synchronized (table) {
-            unused = snapshots == 0 ? List.copyOf(retired) : List.of();
+            unused = retired.stream().filter(this::isUnused).toList();
             retired.removeAll(unused);
         }
         unused.forEach(Segment::close);
         unused.forEach(Segment::deleteFiles);
         return !unused.isEmpty();
+    }
+
+    /** By id, since a snapshot's index may point into a merged segment that it doesn't list yet. */
+    private boolean isUnused(Segment segment) {
+        return snapshots.stream().noneMatch(snapshot -> segment.equals(snapshot.segment(segment.location(0))));
     }
 
     private Optional<Segment> withoutHints() {

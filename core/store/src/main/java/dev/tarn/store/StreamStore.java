@@ -211,7 +211,7 @@ public final class StreamStore implements AutoCloseable {
 
     /**
      * A store that reads as this one does now, whatever is applied or compacted later. It costs a copy of the index, and
-     * keeps files on the disk until it is closed. Throws OVERLOADED while a few others are open.
+     * keeps its files on the disk until it is closed. Throws OVERLOADED while a few others are open.
      */
     public StreamStore snapshot() {
         synchronized (table) {
@@ -219,10 +219,10 @@ public final class StreamStore implements AutoCloseable {
             if (compactor.snapshots() >= MAX_SNAPSHOTS) {
                 throw new TarnException(
                         ErrorCode.OVERLOADED,
-                        "This replica is being verified or exported " + MAX_SNAPSHOTS + " times already");
+                        "This replica is being verified, exported or checkpointed " + MAX_SNAPSHOTS + " times already");
             }
             StreamStore snapshot = new StreamStore(files, policy, table.copy(), stored, this);
-            compactor.countSnapshots(1);
+            compactor.pin(snapshot.table);
             return snapshot;
         }
     }
@@ -320,7 +320,7 @@ public final class StreamStore implements AutoCloseable {
         }
         table.index().close();
         synchronized (original.table) {
-            original.compactor.countSnapshots(-1);
+            original.compactor.unpin(table);
         }
     }
 

@@ -89,6 +89,20 @@ class StreamBoundsTest {
     }
 
     @Test
+    void aSnapshotKeepsNoFileFromAfterIt() {
+        try (StreamStore store = StreamStore.open(dir, 512)) {
+            IntStream.range(0, 30).forEach(i -> applyPut(store, i, "old"));
+            long pinned = store.diskBytes();
+            try (StreamStore snapshot = store.snapshot()) {
+                IntStream.range(0, 1000).forEach(i -> applyPut(store, i % 30, "new"));
+                compactFully(store);
+                assertThat(read(snapshot, null, 0, 30)).containsOnly("old");
+                assertThat(bytesOnDisk() - store.diskBytes()).isLessThan(2 * pinned);
+            }
+        }
+    }
+
+    @Test
     void onlyAFewSnapshotsAreOpenAtOnce() {
         try (StreamStore store = StreamStore.open(dir, 512)) {
             List<StreamStore> open = Stream.generate(store::snapshot).limit(4).toList();
