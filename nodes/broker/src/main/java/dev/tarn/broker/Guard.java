@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -123,7 +125,9 @@ final class Guard {
                     return keep(Trust.PROVEN);
                 }
                 case Verdict.Doubt(List<String> absent) -> {
-                    Optional<String> objection = askServers().or(() -> awaitedHolders(absent, reports));
+                    Optional<String> objection = askServers(absent)
+                            .or(() -> awaitedHolders(absent, reports)
+                                    .filter(_ -> !(CleanStops.hasKeptAllEnds(node) && CleanStops.isLatest(node))));
                     if (objection.isEmpty()) {
                         skipEpochs(reports);
                         return keep(Trust.PRESUMED);
@@ -195,14 +199,22 @@ final class Guard {
                         BinaryOperator.maxBy(LogNotes.ORDER));
     }
 
-    private Optional<String> askServers() {
+    private Optional<String> askServers(List<String> absent) {
         Testimony testimony = node.servers().get();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
         Map<NodeConfig, DiskReport> reports = node.peers().askForEnds();
         reports.values().stream()
                 .filter(Judge::remembers)
                 .forEach(report -> report.getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max)));
-        return testimony.objection(node.self().region(), ends).or(() -> testimony.objection(latestMetadata(reports)));
+        Roster roster = node.peers().roster();
+        Set<String> away = roster.voters().stream()
+                .filter(voter -> absent.contains(voter.name()))
+                .map(NodeConfig::region)
+                .collect(Collectors.toSet());
+        return testimony
+                .objection(node.self().region(), ends)
+                .or(() -> testimony.objection(latestMetadata(reports)))
+                .or(() -> testimony.objection(node.self().region(), away, roster.majority()));
     }
 
     private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
@@ -232,6 +244,7 @@ final class Guard {
                 .clearCause()
                 .clearIdentityChecksum()
                 .clearOtherHolders()
+                .clearCleanStop()
                 .clearMetadataEnd()
                 .clearMetadataEpoch();
     }

@@ -9,10 +9,12 @@ import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.utils.Utils;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes Kafka through one start on a disk that the {@link Guard} has admitted.
@@ -86,6 +88,7 @@ final class KafkaRunner implements AutoCloseable {
         boolean overridden = node.dir().isOverridden();
         node.dir().endOverride();
 
+        CleanStops.forget(node.disk());
         catchUp.start();
         // From the quorum and not the disk, since a crash can come between a registration and any note of it.
         kafka.startBroker(
@@ -181,6 +184,14 @@ final class KafkaRunner implements AutoCloseable {
     public void close() {
         scrubber.close();
         catchUp.close();
+        boolean served = isServing();
         kafka.close();
+        if (served) {
+            try {
+                CleanStops.record(node.disk(), placement(), kafka.logs().orElse(List.of()));
+            } catch (IOException failure) {
+                LoggerFactory.getLogger(KafkaRunner.class).warn("Can't note the clean stop: {}", failure.toString());
+            }
+        }
     }
 }

@@ -52,7 +52,7 @@ final class Tails {
     }
 
     /** Returns false if it goes on without another holder of some partition: on an operator's word, or on the servers'
-     * if those holders' disks are lost. */
+     * if those holders' disks are lost or this node has {@link CleanStops stopped cleanly}. */
     boolean prove() throws IOException, InterruptedException {
         while (true) {
             Map<NodeConfig, DiskReport> reports = compareAll();
@@ -67,7 +67,11 @@ final class Tails {
                     .filter(copy ->
                             !otherHolders(copy).stream().allMatch(holder -> hasLostItsDisk(reports.get(holder))))
                     .findFirst();
-            Optional<String> objection = awaited.map(copy -> "they may hold a later part of " + copy.partition())
+            boolean asksServers = awaited.isEmpty()
+                    || (node.health().upMs() > Judge.GRACE_MS
+                            && left.stream().allMatch(copy -> CleanStops.hasKeptItsEnd(node, copy.partition())));
+            Optional<String> objection = awaited.filter(_ -> !asksServers || !CleanStops.isLatest(node))
+                    .map(copy -> "they may hold a later part of " + copy.partition())
                     .or(() -> askServers(left));
             if (objection.isEmpty()) {
                 return false;
@@ -78,7 +82,7 @@ final class Tails {
                     .distinct()
                     .toList();
             node.health().waiting("it needs " + needed + ": " + objection.get());
-            Thread.sleep(awaited.isPresent() ? Guard.POLL : POLL_SERVERS);
+            Thread.sleep(asksServers ? POLL_SERVERS : Guard.POLL);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Sets;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.Call;
@@ -18,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -75,9 +78,7 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
                 }
             }
         }
-        List<Server> local = servers.stream()
-                .filter(server -> server.getRegion().equals(region))
-                .toList();
+        List<Server> local = in(region);
         List<Server> up = local.stream().filter(reports::containsKey).toList();
         if (!local.isEmpty() && up.size() <= local.size() / 2) {
             return Optional.of("too few servers of " + region + " are up to show that this disk isn't old");
@@ -115,6 +116,33 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
                 .findFirst()
                 .map(witness -> witness.getKey().getName()
                         + " has a note that the log saved without a region, later than any disk at hand knows of");
+    }
+
+    boolean showsNoNoteAfter(String region, LogNote place) {
+        return isWitnessed(region) && objection(place).isEmpty();
+    }
+
+    /**
+     * A region without servers keeps no note, so what it saved with the absent regions alone is noted only there.
+     *
+     * @param majority of regions, which a save needs
+     */
+    Optional<String> objection(String region, Set<String> absent, int majority) {
+        Set<String> unheard = new TreeSet<>(Sets.filter(absent, other -> !other.equals(region) && !isWitnessed(other)));
+        return servers.isEmpty() || !in(region).isEmpty() || 1 + unheard.size() < majority
+                ? Optional.empty()
+                : Optional.of(
+                        region + " has no servers, so only those of " + unheard + " can show that this disk isn't old");
+    }
+
+    private boolean isWitnessed(String region) {
+        return mostRemember(in(region));
+    }
+
+    private List<Server> in(String region) {
+        return servers.stream()
+                .filter(server -> server.getRegion().equals(region))
+                .toList();
     }
 
     private Map<String, Long> positions(ServerReport report) {

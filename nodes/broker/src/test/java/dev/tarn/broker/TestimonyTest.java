@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,36 @@ class TestimonyTest {
         hear(3, 10, 1, 20);
         assertThat(new Testimony(layout, three, reports).objection(Notes.of(1, 1)))
                 .isEmpty();
+    }
+
+    @Test
+    void aRegionWithoutServersNeedsThoseOfTheRegionThatIsAway() {
+        hear(0, 10, 1, 20);
+        hear(1, 10, 1, 20);
+        Testimony testimony = new Testimony(layout, servers, reports);
+        assertThat(testimony.objection("central", Set.of("west"), 2))
+                .get()
+                .asString()
+                .contains("only those of [west]");
+        assertThat(testimony.objection("central", Set.of("west"), 3)).isEmpty();
+        assertThat(testimony.objection("central", Set.of("east"), 2)).isEmpty();
+        assertThat(testimony.objection("east", Set.of("west"), 2)).isEmpty();
+    }
+
+    @Test
+    void aCleanStopCountsOnlyIfTheNodesOwnServersShowNoLaterNote() {
+        Testimony testimony = new Testimony(layout, servers, reports);
+        hear(0, 10, 1, 20);
+        assertThat(testimony.showsNoNoteAfter("east", Notes.of(5, 100))).isFalse();
+        reports.put(
+                servers.get(1),
+                ServerReport.newBuilder()
+                        .setControlOffset(10)
+                        .setLogNote(Notes.of(5, 100))
+                        .build());
+        assertThat(testimony.showsNoNoteAfter("east", Notes.of(5, 100))).isTrue();
+        assertThat(testimony.showsNoNoteAfter("east", Notes.of(5, 99))).isFalse();
+        assertThat(testimony.showsNoNoteAfter("central", Notes.of(5, 100))).isFalse();
     }
 
     private void hear(int server, long controlOffset, long dataset, long position) {

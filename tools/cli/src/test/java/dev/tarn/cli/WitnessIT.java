@@ -87,6 +87,20 @@ class WitnessIT {
         cluster.local().up();
     }
 
+    /** Central was one of the last two in sync, and only its clean stop and the notes show that its disks are whole. */
+    @Test
+    @Order(1)
+    void theLogGoesOnWithoutTheRegionThatWasStoppedLast() {
+        cluster.local().stop(logs("west"));
+        writeMore();
+        cluster.local().stop(logs("central"));
+        cluster.local().stop(logs("east"));
+        launch(logs("central", "west"));
+        writeMore();
+        assertAllReadable("central");
+        cluster.local().up();
+    }
+
     @Test
     @Order(2)
     void theLogWaitsForTheOnlyWitnessWhileReadsGoOn() throws Exception {
