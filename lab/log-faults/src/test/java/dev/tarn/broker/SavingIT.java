@@ -3,14 +3,20 @@ package dev.tarn.broker;
 import static dev.tarn.broker.LogCluster.eventually;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.BatchReader;
 import dev.tarn.broker.copy.Segment;
 import dev.tarn.log.KafkaClients;
+import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.KafkaLog;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -23,6 +29,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,11 +37,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -106,6 +116,66 @@ class SavingIT {
             cluster.signal("CONT", 4);
         }
         samples.forEach(SavingIT::append);
+    }
+
+    @Test
+    void noMoveLeavesAPartitionInFewerRegions() throws Exception {
+        Sample sample = new Sample(cluster, 0, 1, 2);
+        for (List<Integer> nodes : List.of(List.of(0, 3), List.of(0, 3, 1))) {
+            assertThat(move(sample.partition, nodes))
+                    .failsWithin(LogCluster.PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("must keep copies in 3 regions");
+        }
+        assertThat(move(sample.partition, List.of(3, 1, 2))).succeedsWithin(LogCluster.PATIENCE);
+    }
+
+    private static Future<Void> move(TopicPartition partition, List<Integer> nodes) {
+        NewPartitionReassignment move = new NewPartitionReassignment(Lists.transform(nodes, SavingIT::brokerId));
+        return admin.alterPartitionReassignments(Map.of(partition, Optional.of(move)))
+                .all();
+    }
+
+    private static int brokerId(int node) {
+        return KafkaLayout.brokerId(cluster.config.nodes().get(node));
+    }
+
+    @Test
+    void neitherGrowthNorAMoveTakesANodesLastDescriptors() throws Exception {
+        Sample elsewhere = new Sample(cluster, 0, 1, 2);
+        Topic topic = Topic.stream(2);
+        String name = new KafkaLayout(cluster.config).name(topic);
+        Map<Integer, List<Integer>> copies = Maps.toMap(ContiguousSet.closedOpen(0, 520), _ -> List.of(brokerId(4)));
+        admin.createTopics(List.of(new NewTopic(name, copies).configs(Map.of("segment.bytes", "1100000"))))
+                .all()
+                .get();
+        try {
+            eventually(
+                    "the node has made them all",
+                    () -> StreamMarks.all(copies.keySet().stream()
+                                            .map(partition -> log.append(topic, partition, new byte[1]))
+                                            .toList())
+                                    .get()
+                                    .size()
+                            == copies.size());
+            assertThatThrownBy(() -> {
+                        for (int segments = copies.size(); segments <= LogCluster.DESCRIPTORS / 3; segments++) {
+                            log.append(topic, 0, new byte[600_000]).get();
+                        }
+                        log.append(topic, 0, new byte[600_000]).get();
+                    })
+                    .hasMessageContaining("log4 takes no writes, since it can keep no more files open");
+            assertThat(log.append(topic, 1, new byte[1])).succeedsWithin(LogCluster.PATIENCE);
+            assertThat(move(elsewhere.partition, List.of(0, 4, 2)))
+                    .failsWithin(LogCluster.PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("log4 would have");
+        } finally {
+            admin.deleteTopics(List.of(name)).all().get();
+        }
+        eventually(
+                "it has room again",
+                () -> move(elsewhere.partition, List.of(0, 4, 2)).get() == null);
     }
 
     /** A compacted topic would refuse a record without a key, and erase those that it has. */

@@ -56,20 +56,20 @@ class SyncIT {
     @Test
     void aPartitionWithoutFollowersIsSyncedWithEachAppend(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
             throws Exception {
-        try (LogCluster cluster = new LogCluster(root, 3);
+        try (LogCluster cluster = new LogCluster(root, 4);
                 Log log = new KafkaLog(cluster.config, "east");
                 Admin admin = new KafkaClients(cluster.config).admin()) {
-            cluster.start(0, 1, 2);
-            cluster.awaitReady(0, 1, 2);
+            cluster.start(0, 1, 2, 3);
+            cluster.awaitReady(0, 1, 2, 3);
             Sample alone = new Sample(cluster, 0);
-            Sample shrunk = new Sample(cluster, 0, 1, 2);
+            Sample shrunk = new Sample(cluster, 0, 3);
             List<Integer> first =
                     List.of(KafkaLayout.brokerId(cluster.config.nodes().getFirst()));
             admin.alterPartitionReassignments(
                             Map.of(shrunk.partition, Optional.of(new NewPartitionReassignment(first))))
                     .all()
                     .get();
-            LogCluster.eventually("the followers are gone", () -> shrunk.bytes(1).length == 0);
+            LogCluster.eventually("the follower is gone", () -> shrunk.bytes(3).length == 0);
             long end = log.append(shrunk.topic, 0, Sample.value(0)).get() + 1;
 
             // Kafka notes how far it has synced each log when it deletes one.

@@ -123,7 +123,7 @@ public final class BrokerNode implements RunningNode {
                 peers,
                 health,
                 new Syncer(syncs),
-                new Room(space),
+                new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
                 () -> Testimony.gather(layout, servers.get(), transport));

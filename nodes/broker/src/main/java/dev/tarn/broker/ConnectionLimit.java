@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import kafka.network.ConnectionQuotas;
 import kafka.network.Processor;
 import kafka.network.SocketServer;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -31,6 +33,10 @@ final class ConnectionLimit {
     private static final long WAKE_GAP_NANOS = 100_000;
 
     private ConnectionLimit() {}
+
+    static int spareSegments(List<UnifiedLog> logs) {
+        return SEGMENTS - logs.stream().mapToInt(UnifiedLog::numberOfSegments).sum();
+    }
 
     private static int mappings() {
         try {

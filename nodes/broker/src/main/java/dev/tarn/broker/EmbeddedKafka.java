@@ -5,6 +5,7 @@ import dev.tarn.broker.supervisor.Supervised;
 import dev.tarn.proto.BrokerMetadata;
 import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.KnownBroker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import org.apache.kafka.server.ServerSocketFactory;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.server.quota.ReplicationQuotaManager;
+import org.apache.kafka.storage.internals.log.RollParams;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -144,10 +146,30 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     @Override
     public int mostCopies() {
-        return ConnectionLimit.SEGMENTS
-                - logs().orElse(List.of()).stream()
-                        .mapToInt(log -> log.numberOfSegments() - 1)
-                        .sum();
+        List<UnifiedLog> logs = logs().orElse(List.of());
+        // The rest is for them to grow.
+        return logs.size() + ConnectionLimit.spareSegments(logs) - ConnectionLimit.SEGMENTS / 8;
+    }
+
+    /** Whether so many more bytes would start a segment. */
+    boolean wouldRoll(TopicPartition partition, int bytes) {
+        UnifiedLog log = loadedBroker()
+                .flatMap(loaded -> loaded.logManager().getLog(partition))
+                .orElse(null);
+        long nowMs = time.milliseconds();
+        try {
+            return log != null
+                    && log.activeSegment()
+                            .shouldRoll(new RollParams(
+                                    log.config().maxSegmentMs(),
+                                    log.config().segmentSize(),
+                                    nowMs,
+                                    log.logEndOffset(),
+                                    bytes,
+                                    nowMs));
+        } catch (IOException closed) {
+            return false;
+        }
     }
 
     @Override

@@ -42,7 +42,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.LoggerFactory;
 
 /** Kafka's directory, while no broker has it open. */
-final class KafkaFiles {
+public final class KafkaFiles {
     private static final String SAVED_ENDS_FILE = "replication-offset-checkpoint";
 
     private final ClusterConfig cluster;
@@ -108,7 +108,7 @@ final class KafkaFiles {
         return isGuarded(partition.topic());
     }
 
-    static boolean isGuarded(String topic) {
+    public static boolean isGuarded(String topic) {
         return topic.startsWith("tarn-");
     }
 

@@ -74,6 +74,11 @@ final class Refusals implements GuardedBroker.Rules {
         Room.Use use = partition.topic().equals(controlTopic)
                 ? Room.Use.CONTROL
                 : leading ? Room.Use.LEADING : Room.Use.FOLLOWING;
+        if (use != Room.Use.CONTROL && !node.room().takeSegment(() -> kafka.wouldRoll(partition, bytes))) {
+            return Optional.of(
+                    node.self().name()
+                            + " takes no writes, since it can keep no more files open. Raise its `ulimit -n` and vm.max_map_count");
+        }
         return node.room().take(bytes, use)
                 ? Optional.empty()
                 : Optional.of(node.self().name() + " takes no writes, since it is out of disk space");

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,18 +139,18 @@ class LostLogIT {
 
     @Test
     @Order(4)
-    void aPartitionThatIsLeftWithOneCopyGetsItsOthersBack() throws Exception {
+    void aPartitionCantBeLeftWithOneCopy() throws Exception {
         Topic stream = Topic.stream(kept);
         int east = KafkaLayout.brokerId("east-log-1");
-        double repairs = cluster.metric("tarn_controller_topic_repairs_total");
-        cluster.kafka
-                .alterPartitionReassignments(Map.of(
-                        new TopicPartition(cluster.name(stream), 1),
-                        Optional.of(new NewPartitionReassignment(List.of(east)))))
-                .all()
-                .get();
+        assertThat(cluster.kafka
+                        .alterPartitionReassignments(Map.of(
+                                new TopicPartition(cluster.name(stream), 1),
+                                Optional.of(new NewPartitionReassignment(List.of(east)))))
+                        .all())
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withMessageContaining("must keep copies in 3 regions");
 
-        soon().until(() -> cluster.metric("tarn_controller_topic_repairs_total") > repairs);
         soon().untilAsserted(() -> assertThat(
                         cluster.describe(stream).partitions().get(1).isr())
                 .extracting(Node::rack)

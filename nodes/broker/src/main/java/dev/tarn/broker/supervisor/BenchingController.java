@@ -10,6 +10,7 @@ import kafka.server.ControllerServer;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -47,6 +48,8 @@ public final class BenchingController extends ControllerServer {
             case "createPartitions" ->
                 limits.refusal(((List<?>) arguments[1])
                         .stream().map(CreatePartitionsTopic.class::cast).toList());
+            case "alterPartitionReassignments" ->
+                MoveRules.refusal(limits, (AlterPartitionReassignmentsRequestData) arguments[1]);
             default -> Optional.empty();
         };
     }

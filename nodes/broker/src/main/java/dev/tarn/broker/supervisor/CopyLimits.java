@@ -61,7 +61,7 @@ record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
         return topic == null ? 0 : topic.partitions().size();
     }
 
-    private Optional<String> objection(Stream<Integer> brokersOfNewCopies) {
+    Optional<String> objection(Stream<Integer> brokersOfNewCopies) {
         Multiset<Integer> added = HashMultiset.create(brokersOfNewCopies.toList());
         Multiset<Integer> all = HashMultiset.create(added);
         image.topics().topicsById().values().stream()
