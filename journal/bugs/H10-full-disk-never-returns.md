@@ -12,7 +12,9 @@ copies lead while a node is nearly full, so that writes go on.
 
 **Options.** Benching the node would also have taken its copy of the control log out of sync.
 
-**Left.** A disk that an earlier release or another program has filled to its last block needs a few MiB freed before the node starts.
+**Left.** A disk that an earlier release or another program has filled to its last block needs a few MiB freed before the node starts. It must write its
+stamp before it may vote or lead, and has nothing that it may delete until the quorum says so. A spare file to give up would not be on an earlier release's disk,
+and a program that fills the disk would take that space too.
 
 **Cost.** Leaders don't go back to their usual nodes while any node is nearly full.
 

@@ -9,8 +9,13 @@
 **Fix.** Each log node tells the voters how many copies it can hold: a third of its descriptors, or what `vm.max_map_count` leaves, less
 its older segments. The quorum's leader refuses topics and partitions past that (`CopyLimits`), and the command gets `TOO_LARGE`.
 
-**Left.** Moves and the growth of a log aren't counted. A log that is already past the limit needs a higher one to start.
+**Growth and moves** could still take a node past the limit, as review.md had foreseen for mappings (O16). Moves are now counted as new partitions are, and both leave
+an eighth for growth. At the limit a node neither takes nor fetches a record that would start a segment, but for the control log's, so a dataset can still be deleted (`Room`).
+Counting the spare segments as bytes of disk would have refused writes that fit in the open ones.
 
-**Cost.** None.
+**Left.** A log that is already past the limit needs a higher one to start.
+
+**Cost.** A node holds an eighth fewer partitions.
 
 **Test.** `SavingIT.partitionsForWhichANodeHasNoDescriptorsAreRefused`, which failed before the fix. `partitions_end_the_log.py` no longer shows it.
+`neitherGrowthNorAMoveTakesANodesLastDescriptors` fails without the later part. It runs short of descriptors; mappings go into the same count, and their limit is the whole machine's.

@@ -28,13 +28,19 @@ That is a round trip and a sync, and for as long as most servers of two regions 
 node then calls every server of those regions. A restart waits for a holder that is away if no other is at hand. Servers keep a
 new file, `log-note.gz`.
 
-**Left.** Servers of earlier releases keep no note, nor does a region without servers. A rollback together with the destruction of
-the other holder's disk is a loss of two regions' disks.
+**A region without servers** keeps no note, so what it saved with a region that is then lost is noted nowhere else. Its node in doubt now waits, unless that
+region's servers answer. A cluster with no servers at all still goes on, since it serves nothing.
 
-Two waits for an operator are needless, both found by a tester, a model, by reading. Nodes are stopped in turn, and the last never
-returns: a stamp that recorded a clean stop with each copy's end, together with the notes, would prove the other holder whole. And a
-note's writer is lost within 0.2 s, before any other stamp has that metadata: the metadata logs themselves could be compared.
+**A needless wait,** found by a tester, a model, by reading: nodes are stopped in turn, and the last never returns. A node now records a clean stop, with each
+copy's end (`CleanStops`). Its disk could be a snapshot of that stop, but to save since then without the regions at hand, it must have left a later note.
+So if the copies still reach those ends, and its servers show no such note, it goes on after 15 s.
+
+Another was suspected: a note's writer is lost within 0.2 s, before any other stamp has that metadata. But the note means that it saved with one other copy.
+If that node runs, its next tick has the metadata. If it has crashed too, it must wait for its only other holder anyway.
+
+**Left.** Servers of earlier releases keep no note. A rollback together with the destruction of the other holder's disk is a loss of two regions' disks.
 
 **Test.** `OldDiskIT.anOldSnapshotWaitsForTheOnlyOtherDiskThatWasInSync` and `WitnessIT.aNoteWithTheServersShowsARollbackToBeforeARegionFellBehind`,
 which both failed before the fix. `rollback_loses_a_write.py` needs a write without west while east's only server is down, which is now
 refused. A copy that stops that server a moment later passes, with a snapshot of either age.
+`WitnessIT.theLogGoesOnWithoutTheRegionThatWasStoppedLast` fails without clean stops. `TestimonyTest` has the rules for those and for a region without servers.

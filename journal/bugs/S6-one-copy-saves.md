@@ -15,11 +15,17 @@ whether a setting (`CleanElections`) or a command asks for it.
 **Options.** Forcing the topic's number still counts copies. A higher number must be obeyed, since Kafka's quorum takes copies for
 whole while a partition is below it. Refusing the change would not cover a topic that has it already.
 
-**Left.** Kafka forgets which copies were last in sync whenever that setting changes. If the one copy in sync is then lost, the
-partition waits for an operator, though another disk has all that was saved. A program that moves all of a partition's copies
-into one region is obeyed, since a cluster that grows from one region looks the same.
+**Moves.** A program could also move all of a partition's copies into one region, which then saved alone. A leader can't tell that from a cluster that
+grows from one region. The quorum can, since it sees the step: it refuses a move to fewer regions than the partition has, unless three are left (`MoveRules`).
+The members' own changes keep the same rule.
+
+**The last copies in sync.** Kafka forgets those whenever that setting changes, and keeps no such list while it is 1. If the one copy in sync was then lost, no other
+could be elected, though it had all that was saved. The quorum now leaves the setting as it is if it would become 1, or while a partition is in sync in one region
+alone (`MinimumRules`). It warns, and the caller sees what it would if a controller had put the setting back at once. A list that was forgotten before the upgrade stays so.
 
 **Cost.** None measured. The regions are counted once for each change of a partition's state.
 
 **Test.** `SavingIT.oneRegionSavesNothingByItself` and `neitherASettingNorACommandElectsACopyThatIsBehind`, which both failed before
 the fix. `one_copy_saves_a_write.py` no longer shows it: none of 581 saved writes was on one disk.
+`noMoveLeavesAPartitionInFewerRegions` fails without the rule for moves. `LostLogIT` and `SyncIT` used to make such moves. The first now expects the refusal,
+and the second drops a follower in the leader's own region.

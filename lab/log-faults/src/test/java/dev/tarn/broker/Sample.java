@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import dev.tarn.broker.copy.CopyFolder;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.broker.copy.Segment;
@@ -43,6 +44,10 @@ final class Sample {
 
     /** Returns once every copy's inventory lists every record. */
     Sample(LogCluster cluster, int... nodes) throws Exception {
+        this(cluster, Map.of(), nodes);
+    }
+
+    Sample(LogCluster cluster, Map<String, String> settings, int... nodes) throws Exception {
         this.cluster = cluster;
         this.nodes = nodes;
         partition = new TopicPartition(new KafkaLayout(cluster.config).name(topic), 0);
@@ -51,7 +56,11 @@ final class Sample {
                 .toList();
         try (Admin admin = new KafkaClients(cluster.config).admin()) {
             NewTopic created = new NewTopic(partition.topic(), Map.of(0, ids))
-                    .configs(Map.of("segment.bytes", "1100000", "message.timestamp.type", "LogAppendTime"));
+                    .configs(ImmutableMap.<String, String>builder()
+                            .put("segment.bytes", "1100000")
+                            .put("message.timestamp.type", "LogAppendTime")
+                            .putAll(settings)
+                            .buildOrThrow());
             admin.createTopics(List.of(created)).all().get();
         }
         try (Log log = new KafkaLog(cluster.config, "east")) {

@@ -100,8 +100,9 @@ class SavingIT {
     @Test
     void oneRegionSavesNothingByItself() throws Exception {
         Sample twoInEast = new Sample(cluster, 3, 0, 4);
-        Sample lowered = new Sample(cluster, 3, 4);
-        set(lowered, "min.insync.replicas", "1");
+        Sample lowered = new Sample(cluster, Map.of("min.insync.replicas", "1"), 3, 4);
+        Sample changed = new Sample(cluster, 3, 4);
+        set(changed, "min.insync.replicas", "1");
         List<Sample> samples = List.of(twoInEast, lowered);
         cluster.signal("STOP", 4);
         try {
@@ -112,6 +113,14 @@ class SavingIT {
             cluster.awaitInSync(lowered.topic, 1);
             Thread.sleep(1_500);
             assertThat(appends).as("saved in east").noneMatch(append -> append.state() == Future.State.SUCCESS);
+
+            cluster.awaitInSync(changed.topic, 1);
+            Thread.sleep(500);
+            set(changed, "min.insync.replicas", "3");
+            Thread.sleep(500);
+            assertThat(cluster.describe(changed.topic).getFirst().elr())
+                    .as("the copy that could take over if east were lost")
+                    .hasSize(1);
         } finally {
             cluster.signal("CONT", 4);
         }

@@ -121,7 +121,11 @@ final class Confirmations {
             long savedEnd =
                     disk.inventory().get(log.topicPartition()).map(Held::end).orElse(0L);
             int confirmed = of(log.topicPartition());
-            if (confirmed > log.leaderEpochCache().epochForOffset(savedEnd - 1).orElse(Tail.NO_EPOCH)) {
+            if (confirmed != Tail.NO_EPOCH
+                    && confirmed
+                            > log.leaderEpochCache()
+                                    .epochForOffset(savedEnd - 1)
+                                    .orElse(Tail.NO_EPOCH)) {
                 needed.put(log.topicPartition().toString(), confirmed);
             }
         }

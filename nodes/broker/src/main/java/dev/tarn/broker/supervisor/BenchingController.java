@@ -3,12 +3,14 @@ package dev.tarn.broker.supervisor;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import kafka.server.ControllerServer;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
@@ -54,6 +56,16 @@ public final class BenchingController extends ControllerServer {
         };
     }
 
+    @SuppressWarnings("unchecked") // As Kafka's interface declares them.
+    private void overrule(String call, Object[] arguments) {
+        MinimumRules rules = new MinimumRules(limits.image());
+        if (call.equals("incrementalAlterConfigs")) {
+            arguments[1] = rules.overruleChanges((Map<ConfigResource, Map<String, Map.Entry<?, String>>>) arguments[1]);
+        } else if (call.equals("legacyAlterConfigs")) {
+            arguments[1] = rules.overruleReplacements((Map<ConfigResource, Map<String, String>>) arguments[1]);
+        }
+    }
+
     /** At once. The broker's own next heartbeat undoes it, unless it is benched. */
     void fence(BrokerRegistration broker) {
         controller()
@@ -84,6 +96,7 @@ public final class BenchingController extends ControllerServer {
                 return CompletableFuture.failedFuture(new PolicyViolationException(
                         "Tarn's log elects no copy that may lack saved records. See `tarn log override`"));
             }
+            overrule(method.getName(), arguments);
             Optional<?> refusal = refusal(method.getName(), arguments);
             if (refusal.isPresent()) {
                 return CompletableFuture.completedFuture(refusal.get());

@@ -79,7 +79,7 @@ final class MoveRules {
                 .toList();
     }
 
-    private static long regions(MetadataImage image, Collection<Integer> brokers) {
+    static long regions(MetadataImage image, Collection<Integer> brokers) {
         return brokers.stream()
                 .map(image.cluster()::broker)
                 .filter(Objects::nonNull)
