@@ -113,6 +113,7 @@ public final class BrokerNode implements RunningNode {
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         Supplier<List<Server>> servers = () -> Testimony.servers(cluster, state.get());
+        Supplier<Testimony> testimony = () -> Testimony.gather(layout, servers.get(), transport);
         parts = new NodeParts(
                 layout,
                 node,
@@ -126,7 +127,8 @@ public final class BrokerNode implements RunningNode {
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
-                () -> Testimony.gather(layout, servers.get(), transport));
+                new LostOffsets(layout, state, testimony),
+                testimony);
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,

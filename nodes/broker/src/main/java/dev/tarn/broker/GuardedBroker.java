@@ -19,6 +19,7 @@ import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
@@ -43,6 +44,9 @@ final class GuardedBroker extends BrokerServer {
         void checkTruncation(UnifiedLog log, long offset);
 
         Confirmations confirmations();
+
+        /** Why a leader whose log ends there may not append these records, if there is a reason. */
+        Optional<String> checkAppend(TopicPartition partition, long end, MemoryRecords records);
 
         /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
         Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);

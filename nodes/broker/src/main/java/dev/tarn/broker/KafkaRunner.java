@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +69,7 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     void giveUpRefusals() throws IOException {
+        node.lostOffsets().askServers(this::heldEnds);
         refusals.giveUp();
     }
 
@@ -86,6 +88,7 @@ final class KafkaRunner implements AutoCloseable {
         }
         node.health().goingOn();
         boolean overridden = node.dir().isOverridden();
+        node.lostOffsets().askServers(this::heldEnds);
         node.dir().endOverride();
 
         CleanStops.forget(node.disk());
@@ -144,6 +147,15 @@ final class KafkaRunner implements AutoCloseable {
             }
             Thread.sleep(Guard.POLL);
         }
+    }
+
+    /** By folder, of the copies that should have every saved record. */
+    private Map<String, Long> heldEnds() {
+        Map<String, Long> ends = node.copies().ends();
+        return kafka.placement().stream()
+                .flatMap(known -> known.copies().filter(known::isHolder))
+                .map(copy -> copy.partition().toString())
+                .collect(Collectors.toMap(folder -> folder, folder -> ends.getOrDefault(folder, 0L)));
     }
 
     private Placement placement() {

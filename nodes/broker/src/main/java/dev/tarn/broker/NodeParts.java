@@ -18,4 +18,5 @@ record NodeParts(
         Room room,
         Notes notes,
         Confirmations confirmations,
+        LostOffsets lostOffsets,
         Supplier<Testimony> servers) {}

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,13 @@ final class Refusals implements GuardedBroker.Rules {
     @Override
     public Confirmations confirmations() {
         return node.confirmations();
+    }
+
+    @Override
+    public Optional<String> checkAppend(TopicPartition partition, long end, MemoryRecords records) {
+        return LogAuthorizer.objection(partition, records)
+                .or(() -> node.lostOffsets().objection(partition, end, records))
+                .or(() -> takeRoom(partition, records.sizeInBytes(), true));
     }
 
     @Override

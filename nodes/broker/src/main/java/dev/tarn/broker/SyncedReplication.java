@@ -57,6 +57,7 @@ import scala.Option;
 import scala.Tuple2;
 import scala.collection.Seq;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 import scala.runtime.BoxedUnit;
 
 /**
@@ -165,10 +166,9 @@ final class SyncedReplication extends ReplicaManager {
         Map<TopicIdPartition, MemoryRecords> fitting = new HashMap<>();
         Map<TopicIdPartition, LogAppendResult> results = new HashMap<>();
         CollectionConverters.asJava(asked)
-                .forEach((partition, records) -> Optional.of(partition.topicPartition())
-                        .filter(name -> onlinePartition(name).exists(Partition::isLeader))
-                        .flatMap(name -> LogAuthorizer.objection(name, records)
-                                .or(() -> rules.takeRoom(name, records.sizeInBytes(), true)))
+                .forEach((partition, records) -> OptionConverters.toJava(
+                                onlinePartition(partition.topicPartition()).flatMap(Partition::leaderLogIfLocal))
+                        .flatMap(log -> rules.checkAppend(log.topicPartition(), log.logEndOffset(), records))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(

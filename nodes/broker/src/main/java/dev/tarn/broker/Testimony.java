@@ -15,6 +15,7 @@ import dev.tarn.protocol.LogNotes;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.runtime.Transport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,14 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
         return servers.stream()
                 .filter(server -> server.getRegion().equals(region))
                 .toList();
+    }
+
+    /** By folder, how far any server has read. */
+    Map<String, Long> furthest() {
+        Map<String, Long> furthest = new HashMap<>();
+        reports.values()
+                .forEach(report -> positions(report).forEach((folder, at) -> furthest.merge(folder, at, Math::max)));
+        return furthest;
     }
 
     private Map<String, Long> positions(ServerReport report) {
