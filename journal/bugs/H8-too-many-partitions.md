@@ -11,6 +11,7 @@ its older segments. The quorum's leader refuses topics and partitions past that 
 
 **Growth and moves** could still take a node past the limit, as review.md had foreseen for mappings (O16). Moves are now counted as new partitions are, and both leave
 an eighth for growth. At the limit a node neither takes nor fetches a record that would start a segment, but for the control log's, so a dataset can still be deleted (`Room`).
+Shortly before that it shows as nearly full, and the supervisor has other copies lead.
 Counting the spare segments as bytes of disk would have refused writes that fit in the open ones.
 
 **Left.** A log that is already past the limit needs a higher one to start.

@@ -152,6 +152,7 @@ class SavingIT {
     @Test
     void neitherGrowthNorAMoveTakesANodesLastDescriptors() throws Exception {
         Sample elsewhere = new Sample(cluster, 0, 1, 2);
+        Sample led = new Sample(cluster, 4, 0, 2);
         Topic topic = Topic.stream(2);
         String name = new KafkaLayout(cluster.config).name(topic);
         Map<Integer, List<Integer>> copies = Maps.toMap(ContiguousSet.closedOpen(0, 520), _ -> List.of(brokerId(4)));
@@ -175,6 +176,9 @@ class SavingIT {
                     })
                     .hasMessageContaining("log4 takes no writes, since it can keep no more files open");
             assertThat(log.append(topic, 1, new byte[1])).succeedsWithin(LogCluster.PATIENCE);
+            eventually(
+                    "another node leads",
+                    () -> cluster.describe(led.topic).getFirst().leader().id() != brokerId(4));
             assertThat(move(elsewhere.partition, List.of(0, 4, 2)))
                     .failsWithin(LogCluster.PATIENCE)
                     .withThrowableThat()

@@ -151,6 +151,11 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
         return logs.size() + ConnectionLimit.spareSegments(logs) - ConnectionLimit.SEGMENTS / 8;
     }
 
+    @Override
+    public boolean isShortOfSegments() {
+        return ConnectionLimit.spareSegments(logs().orElse(List.of())) < ConnectionLimit.SEGMENTS / 32;
+    }
+
     /** Whether so many more bytes would start a segment. */
     boolean wouldRoll(TopicPartition partition, int bytes) {
         UnifiedLog log = loadedBroker()

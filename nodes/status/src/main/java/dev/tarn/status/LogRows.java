@@ -23,7 +23,7 @@ record LogRows(Supervision supervision) {
     }
 
     static boolean isNearlyFull(LogVitals vitals) {
-        return vitals.getFreeBytes() < vitals.getTotalBytes() / NEARLY_FULL_SHARE;
+        return vitals.getShortOfSegments() || vitals.getFreeBytes() < vitals.getTotalBytes() / NEARLY_FULL_SHARE;
     }
 
     List<ObjectNode> links() {

@@ -32,4 +32,7 @@ public interface Supervised {
 
     /** How many copies it can keep open, beside the older segments that it holds. */
     int mostCopies();
+
+    /** Whether it can open only a few more. */
+    boolean isShortOfSegments();
 }

@@ -76,6 +76,7 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
         return vitals.entrySet().stream()
                 .filter(node -> node.getValue().getFreeBytes()
                         >= BrokerDisk.writeReserveBytes(node.getValue().getTotalBytes()))
+                .filter(node -> !node.getValue().getShortOfSegments())
                 .map(Map.Entry::getKey)
                 .toList();
     }
