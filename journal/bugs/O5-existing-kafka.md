@@ -18,7 +18,7 @@ been up then, and the servers' clocks would need a vote of their own.
 
 **Cost.** Such pushes need a cut. The changelog has the step.
 
-**Test.** `ExistingKafkaIT.holdsTheLogAndAWeakenedSettingIsPutBack` expects the refusal.
+**Test.** `ExistingKafkaIT.holdsTheLogAndAWeakenedSettingIsPutBack` expects the refusal. On stock brokers the same push is now refused, and one as of a cut hides nothing.
 
 ## Saved (no fix)
 

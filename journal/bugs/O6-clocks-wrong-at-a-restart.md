@@ -20,4 +20,5 @@ wrong clock must not matter. Nor can anything show clocks that stay wrong alike 
 behind, and is in doubt for 5 minutes. `clock.gz` has four new fields.
 
 **Test.** `TimekeepingTest.oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks` and
-`aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks`.
+`aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks` fail without the fix. On real nodes the same restart now keeps all 30 values,
+and each log node shows `time in doubt`. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail.

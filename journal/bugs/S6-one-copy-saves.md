@@ -29,3 +29,4 @@ alone (`MinimumRules`). It warns, and the caller sees what it would if a control
 the fix. `one_copy_saves_a_write.py` no longer shows it: none of 581 saved writes was on one disk.
 `noMoveLeavesAPartitionInFewerRegions` fails without the rule for moves. `LostLogIT` and `SyncIT` used to make such moves. The first now expects the refusal,
 and the second drops a follower in the leader's own region.
+`oneRegionSavesNothingByItself` now makes its topic with the low setting, since a change to it is overruled, and checks that the list is kept.
