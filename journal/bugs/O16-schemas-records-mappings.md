@@ -25,3 +25,7 @@ an honest lag.
 
 **Why it stays so.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
 The way out is a release that mends the bug.
+
+## A log node died at the limit of mappings
+
+Fixed with what remained of [H8](H8-too-many-partitions.md).
