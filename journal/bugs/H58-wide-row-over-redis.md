@@ -12,3 +12,5 @@ as stored.
 **Cost.** Such a value is copied once more, since its length comes first. That was not timed.
 
 **Test.** `LargeRequestsTest.oneSparseRowIsRefusedBeforeItIsRendered`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

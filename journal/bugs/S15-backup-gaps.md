@@ -28,4 +28,4 @@ stream, as the original had. Scripts that export such a dataset to Avro need `--
 **Test.** `RestoredRowsTest` compares restored versions with their originals under random writes. In `BackupIT`, three cases whose
 names start with `aBackup`; the case of the removed field failed with an Avro file.
 
-**Rerun.** Its scripts expect an export that ends well. Copies that accept a named gap pass. They are weaker: the data is still not kept.
+**Rerun.** Its scripts name an `.avro` file, whose export rightly fails. Copies that name a `.backup` and always push it pass.

@@ -12,4 +12,4 @@
 
 **Test.** `BackupIT.aBackupKeepsOrderedDeletesAndWhichValuesExpire` and `anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema`.
 
-**Rerun.** Its script stops at the export, which names the delete and exits with 1. No copy of it was run.
+**Rerun.** Its script stops at the Avro export, which names the delete. A copy that names a `.backup` passes.

@@ -12,3 +12,5 @@ a later one, no schema holds it, and `tarn ingest` stops rather than skip it.
 **Cost.** Such a row is encoded once for each schema that is tried.
 
 **Test.** `ScreenTest.keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -12,3 +12,5 @@ Those stop the feed.
 **Cost.** None.
 
 **Test.** `ScreenTest.skipsNothingWhileTheDatasetHasNoSchema`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RestoredRowsTest.aScanOfRowsCountsTheOrderOfADeleteThatAnAdditionHides`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `OrderedPutTest`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -28,3 +28,5 @@ That is what the push says of the key.
 
 **Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`, whose first part failed before, and
 `BackupIT.anOrderedDeleteOutlastsPushesAndTheirBackup`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -158,6 +158,8 @@ class BackupIT {
                 .contains("it is a backup");
         create("like", schema(ID, A, B));
         assertThat(cluster.run("push", "like", path("half.backup")).stderr()).contains("cut short");
+        cluster.tarn("push", "like", path("short.backup"), "--hold");
+        cluster.tarn("abort", "like");
 
         Process push = cluster.command("push", "like", "-")
                 .redirectInput(dir.resolve("short.backup").toFile())

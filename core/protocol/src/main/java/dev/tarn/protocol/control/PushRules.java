@@ -191,10 +191,10 @@ final class PushRules {
         if (seal.getMinPositionCount() != (positioned ? push.getCutCount() : 0)) {
             throw Rejections.invalid("A checkpoint, and no other push, needs a position for each partition");
         }
-        if (States.inFormat(state, 3) && seal.getRestored()) {
+        boolean restored = States.inFormat(state, 3) && seal.getRestored();
+        if (restored) {
             // What it has restored would lie over such writes, though it is older.
             States.requireNotStreamed(dataset);
-            dataset.setStreamed(true);
         }
         if (!seal.getConfirmed()) {
             checkKeyCount(dataset, States.keys(seal.getManifest()));
@@ -206,6 +206,7 @@ final class PushRules {
                         .setManifest(seal.getManifest())
                         .addAllMinPosition(seal.getMinPositionList())
                         .setAddedKeys(push.hasOver() ? seal.getAddedKeys() : 0)
+                        .setRestored(restored)
                         .setHeld(seal.getHold()));
     }
 

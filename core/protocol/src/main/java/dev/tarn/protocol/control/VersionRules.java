@@ -48,6 +48,9 @@ final class VersionRules {
                             .build());
         }
         PushSchemas.show(dataset, push.getSchemasList());
+        if (push.getRestored()) {
+            dataset.setStreamed(true);
+        }
         Version version = numbered(versionOf(state, dataset, push), offset, States.currentVersion(dataset));
         if (push.getCanaryRegion().isEmpty()) {
             dataset.clearCanary().addVersions(version);

@@ -147,7 +147,10 @@ final class LogReader {
 
     /** The control state vouches for a dataset that is only pushed, except while the controllers are away. */
     private boolean needsDating() {
-        return replica.dataset().getStreamed() || replica.lagMs() > CONTROL_AWAY_MS;
+        return replica.dataset().getStreamed()
+                || replica.dataset().getPushesList().stream()
+                        .anyMatch(push -> push.getRestored() && States.running(push))
+                || replica.lagMs() > CONTROL_AWAY_MS;
     }
 
     /**

@@ -1,0 +1,16 @@
+# H62: an aborted restore couldn't be repeated
+
+**Found by** a tester, a model: one that tested this release's backups.
+
+**How it showed.** After `push --hold` and `abort`, the untouched dataset refused its backup.
+
+**Cause.** The seal marked the dataset as streamed.
+
+**Fix.** The activation does.
+
+**Options.** The mark can't be taken back, since a writer that has seen it sends no command. So a canary sets it for good;
+deleting the dataset is the way on from there.
+
+**Cost.** None.
+
+**Test.** `BackupIT.aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored`.
