@@ -1,5 +1,6 @@
 package dev.tarn.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -27,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.kafka.clients.admin.Admin;
@@ -143,6 +145,42 @@ class BackupIT {
         backUpAndRestore("carried");
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
         assertThat(rows("carried")).containsOnlyKeys("other");
+    }
+
+    @Test
+    void aRestoredStreamStillGuardsAgainstAShortPush() throws IOException {
+        create("counted", schema(ID, A), "--ttl", "1d");
+        String rows = IntStream.range(0, 200)
+                .mapToObj("{'id':'k%d','a':1}"::formatted)
+                .collect(joining("\n"));
+        cluster.tarn("write", "counted", file("rows.jsonl", rows));
+
+        backUpAndRestore("counted");
+
+        assertThat(cluster.run("push", "counted", file("one.jsonl", "{'id':'k0','a':2}"), "--as-of", "now")
+                        .stderr())
+                .contains("streamed ones");
+    }
+
+    @Test
+    void aBackupWhoseKeysAreSpeltAsInTheFirstReleaseFitsNoOtherDataset() throws IOException {
+        String timed = schema("{'name':'id','type':{'type':'long','logicalType':'duration-millis'}}", A);
+        cluster.tarn(
+                "dataset",
+                "restore",
+                Files.writeString(dir.resolve("datasets.txt"), """
+                format: 1
+                datasets { spec { name: "spelt" partitions: 1 key_columns: "id" counts_durations: true } schemas: '%s' }
+                """.formatted(timed))
+                        .toString());
+        write("spelt", RecordWrite.put(60_000L, Map.of("a", 1)));
+        backUpAndRestore("spelt");
+        assertThat(cluster.tarn("get", "spelt", "60000").at("/values/0/a").asInt())
+                .isEqualTo(1);
+        create("respelt", timed);
+
+        assertThat(cluster.run("push", "respelt", path("spelt.backup")).stderr())
+                .contains("spelling of keys");
     }
 
     @Test

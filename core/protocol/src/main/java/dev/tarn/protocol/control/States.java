@@ -220,7 +220,8 @@ public final class States {
     /** Whether a version is only what was streamed. */
     public static boolean neverPushed(DatasetOrBuilder dataset, Version version) {
         return push(dataset, version.getPushId())
-                .map(push -> push.hasOver() && push.getOver() == 0)
+                .flatMap(push -> push.hasOver() ? push(dataset, push.getOver()) : Optional.of(push))
+                .map(push -> push.getRestored() && keys(push.getManifest()) == 0)
                 .orElse(true);
     }
 

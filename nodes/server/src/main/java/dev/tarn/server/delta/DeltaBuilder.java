@@ -97,6 +97,8 @@ final class DeltaBuilder {
         (write.hasOrder() ? OptionalLong.of(write.getOrder()) : order).ifPresent(next::setOrder);
         if (write.getHidesBase() && !write.hasRow() && next.hasOrder()) {
             next.setDeletedOrder(next.getOrder());
+        } else if (write.hasRow() && !write.hasExpiresAtMs()) {
+            next.clearDeletedOrder();
         }
         for (int schemaId : Deltas.schemaIds(write.getChangesList())) {
             if (!next.getSchemaIdsList().contains(schemaId)) {

@@ -179,6 +179,10 @@ class MergedRowsTest {
         List.of("k", "quiet", "started", "pushed")
                 .forEach(key -> replica.write(writes.delete(key).setOrder(100)));
         replica.write(writes.set("started", Map.of("t", 150)));
+        replica.write(
+                writes.delete("replaced").setOrder(100),
+                writes.put("replaced", Map.of("t", 150)),
+                writes.add("replaced", Map.of("i", 1)));
         long cut = replica.position();
         replica.write(writes.put("k", Map.of("t", 50)), writes.set("started", Map.of("t", 160)));
         assertThat(replica.read(version, "k")).isNull();
@@ -191,12 +195,15 @@ class MergedRowsTest {
 
         version = replica.serve(replica.checkpoint(version, replica.position()));
         version = replica.serve(replica.pushOver(version, replica.position(), Map.of("other", Map.of("t", 1))));
-        List.of("k", "quiet", "pushed").forEach(key -> replica.write(writes.put(key, Map.of("t", 50))));
+        List.of("k", "quiet", "pushed", "replaced").forEach(key -> replica.write(writes.put(key, Map.of("t", 50))));
 
         assertThat(replica.read(version, "k")).isNull();
         assertThat(replica.read(version, "quiet")).isNull();
         assertThat(replica.read(version, "pushed"))
                 .as("a key whose delete a push has ended")
+                .isNotNull();
+        assertThat(replica.read(version, "replaced"))
+                .as("a key whose delete a put has ended")
                 .isNotNull();
         replica.write(writes.put("quiet", Map.of("t", 100)));
         assertThat(replica.read(version, "quiet")).isNotNull();

@@ -19,6 +19,7 @@ import java.util.List;
 final class BackupRows {
     private final BackupFile file;
     private final PushJob job;
+    private long keys;
 
     /** Refuses a dataset in which the stored bytes would mean something else. */
     BackupRows(BackupFile file, PushJob job) {
@@ -27,7 +28,9 @@ final class BackupRows {
         Definition saved = file.definition();
         Dataset dataset = job.dataset();
         int schemas = saved.getSchemasCount();
-        require(meaning(dataset.getSpec()).equals(meaning(saved.getSpec())), "key, order column or time to live");
+        require(
+                meaning(dataset.getSpec()).equals(meaning(saved.getSpec())),
+                "key, spelling of keys, order column or time to live");
         require(
                 dataset.getSchemasList().stream().limit(schemas).toList().equals(saved.getSchemasList())
                         && dataset.getUnshownSchemasList().stream()
@@ -50,6 +53,7 @@ final class BackupRows {
     TaskResult write() {
         TaskWriter task = job.newTask(Runtime.getRuntime().maxMemory() / 8);
         file.readWhile(key -> {
+            keys += key.getContinues() ? 0 : 1;
             if (key.hasRow()) {
                 task.put(key.getKey().toByteArray(), key.getRow().toByteArray());
             }
@@ -61,8 +65,13 @@ final class BackupRows {
         return await(task.finish());
     }
 
+    /** Those that it has written, as rows or otherwise. */
+    long keys() {
+        return keys;
+    }
+
     private static List<Object> meaning(DatasetSpec spec) {
-        return List.of(spec.getKeyColumnsList(), spec.getOrderBy(), spec.getTtlMs());
+        return List.of(spec.getKeyColumnsList(), spec.getOrderBy(), spec.getTtlMs(), spec.getCountsDurations());
     }
 
     private void require(boolean same, String what) {

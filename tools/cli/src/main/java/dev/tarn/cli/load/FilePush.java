@@ -139,7 +139,8 @@ public final class FilePush {
                 rows.replacesNothing() ? ObjectArrays.concat(options, PushJob.Option.CONFIRM) : options;
         job.checkKeyCount(results, sealWith);
         sealing = true;
-        return awaitDone(job.commit(results, sealWith));
+        PushResult done = awaitDone(job.commit(results, sealWith));
+        return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());
     }
 
     private Sample sample(Input input, DatasetCodec codec) {
