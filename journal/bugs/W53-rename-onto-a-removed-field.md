@@ -15,6 +15,9 @@ schemas that no alias had tied together. That holds at any depth.
 read the one field as the other.
 
 **Cost.** A name can't be reused for another field by a rename, and a forgotten alias can't be added later. A dataset that has
-such a schema can keep it, or go back to the one before, which gives the right values again.
+such a schema can keep it, or go back to the one before, which gives the right values again. Partial updates of that field since the
+rename went to the removed one, and must be repeated; a run from 0.2.0 showed both.
 
 **Test.** `SchemaHistoryTest.twoFieldsNeverBecomeOne`, whose seven histories were all accepted before.
+
+**Rerun.** Its script no longer shows it.

@@ -47,9 +47,10 @@ public final class EmbeddedCore {
         try {
             disk.limitTo(options.maxDiskBytes());
             Holder.Embedded holder = new Holder.Embedded(client.region(), options::holds, random.nextInt(1 << 20));
-            follower = new Follower(dataset, holder, client.control(), resources, disk, memory);
+            ReadRight right = new ReadRight(resources.live().transport());
+            follower = new Follower(dataset, holder, client.control(), resources.withLive(right), disk, memory);
             ReadService replicas = new ReadService(follower.catalog, loop, mayBlock, resources.meters());
-            reads = new LocalFirstReads(follower, replicas, client.servers(), loop);
+            reads = new LocalFirstReads(follower, replicas, client.servers(), right, loop);
             follower.start();
         } catch (RuntimeException e) {
             disk.close();

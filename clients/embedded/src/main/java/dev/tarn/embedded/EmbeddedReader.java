@@ -132,7 +132,7 @@ public final class EmbeddedReader implements AutoCloseable {
         try {
             dataset.get(new byte[] {'0'}, ReadOptions.DEFAULT.withTimeout(Duration.ofSeconds(2)));
         } catch (TarnException e) {
-            if (e.code() == ErrorCode.FORBIDDEN || e.code() == ErrorCode.UNAUTHENTICATED) {
+            if (ReadRight.isDenial(e)) {
                 throw e;
             }
         }

@@ -41,13 +41,15 @@ final class LocalFirstReads implements ReadSource {
     private final Follower follower;
     private final ReadService replicas;
     private final ReadSource servers;
+    private final ReadRight right;
     private final StaleCopy stale;
     private final Loop loop;
 
-    LocalFirstReads(Follower follower, ReadService replicas, ReadSource servers, Loop loop) {
+    LocalFirstReads(Follower follower, ReadService replicas, ReadSource servers, ReadRight right, Loop loop) {
         this.follower = follower;
         this.replicas = replicas;
         this.servers = servers;
+        this.right = right;
         this.loop = loop;
         stale = new StaleCopy(follower);
     }
@@ -97,7 +99,7 @@ final class LocalFirstReads implements ReadSource {
 
         CompletableFuture<ValueViews> start() {
             Serving serving = follower.serving();
-            if (serving == null || serving.lacksThePush() || options.heldPush() != 0) {
+            if (serving == null || serving.lacksThePush() || options.heldPush() != 0 || right.isDenied()) {
                 return fromServers(remainingMs());
             }
             return switch (stale.advice(serving, startMs)) {

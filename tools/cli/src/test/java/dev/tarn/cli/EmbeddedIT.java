@@ -241,6 +241,23 @@ class EmbeddedIT {
     }
 
     @Test
+    void itStopsAnsweringOnceItsRightIsTakenAway() throws IOException {
+        create("lent");
+        push("lent", 1_000);
+        cluster.tarn("security", "user", "guest", "--read", "lent");
+        soon().ignoreExceptions()
+                .until(() -> cluster.run("--user", "guest", "get", "lent", "1").exitCode() == 0);
+        try (TarnClient guest = TarnClient.connect(cluster.config().asUser("guest"), "east");
+                EmbeddedReader reader = EmbeddedReader.open(guest, options("lent"), PATIENCE)) {
+            assertThat(numbers(reader.records().getAll(ALL))).isEqualTo(from(1_000));
+            cluster.tarn("security", "user", "guest", "--read", "other");
+            soon().during(Duration.ofSeconds(1))
+                    .untilAsserted(() -> assertRefused(
+                            ErrorCode.FORBIDDEN, "", () -> reader.records().getAll(ALL)));
+        }
+    }
+
+    @Test
     void aListenerHearsOfValuesThatExpire() {
         String schema = """
                 {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "n", "type": "long"}]}""";

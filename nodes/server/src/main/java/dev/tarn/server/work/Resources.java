@@ -41,6 +41,11 @@ public record Resources(
         this(loop, log, live, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, new ClockWitness(loop, null));
     }
 
+    public Resources withLive(Transport transport) {
+        Lane lane = new Lane(transport, live.work());
+        return new Resources(loop, log, lane, bulk, slowWork, meters, unlimitedBudgets, sizes, machine, clockWitness);
+    }
+
     /**
      * The process, and what it may use.
      *
