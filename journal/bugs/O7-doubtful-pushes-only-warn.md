@@ -8,7 +8,7 @@ column was served with nulls there. A CSV part that was cut within its last cell
 **Cause.** The first two can be harmless, since Spark writes no file for an empty part and leaves out nulls in JSON. The push
 guessed that they were. The third is valid CSV.
 
-**Fix.** All three need `--confirm`. A hole is harmless where a Databricks commit lists the parts. A cut shows where one numbered
+**Fix.** All three need `--confirm`, a nested field too. A hole is harmless where a Databricks commit lists the parts. A cut shows where one numbered
 CSV file ends within a line and another doesn't, since one job ends all its files alike.
 
 **Options.** Refusing each CSV file without a last line break would refuse what RFC 4180 allows, and many editors write.
@@ -20,7 +20,5 @@ confirmation.
 fewer rows writes. So is a lone CSV file that is cut within its last cell. Hadoop's `_SUCCESS` is empty, so only `.crc` files, a
 commit's list, a total in the names or the count of keys can tell, and those are checked.
 
-**Not done.** A nested field that no row of JSON has is not compared.
-
-**Test.** Three cases in `UnfinishedFolderTest`, which failed before, and
+**Test.** Three cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
 `PushAndWriteIT.aPushThatLacksAServedColumnOrAShardNeedsConfirming`, which had asserted the warning.

@@ -14,8 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -29,7 +27,7 @@ public final class Input {
     private final InputFiles files;
     private final Dataset dataset;
     private final Columns known;
-    private final Set<String> notInJson = ConcurrentHashMap.newKeySet();
+    private final UnnamedFields notInJson;
     private final List<Source<Row>> sources = new ArrayList<>();
     private final Map<Schema, String> schemas = new LinkedHashMap<>();
 
@@ -42,6 +40,7 @@ public final class Input {
         this.files = files;
         this.dataset = dataset;
         known = Columns.of(dataset);
+        notInJson = new UnnamedFields(known.row());
         textSchema.ifPresent(
                 schema -> schemas.put(schema, textFiles(files).getFirst().name()));
         Function<String, Schema> folderTypes = folderTypes(files, known);
@@ -57,9 +56,6 @@ public final class Input {
                 schemas.putIfAbsent(schema, file.name());
                 sources.add(file.records(schema, known).map(Row.Avro::new));
             }
-        }
-        if (files.list().stream().anyMatch(file -> file.format() == Format.JSON_LINES)) {
-            known.row().getFields().forEach(field -> notInJson.add(field.name()));
         }
     }
 
@@ -116,9 +112,10 @@ public final class Input {
         return all;
     }
 
-    /** After {@link #read}: the dataset's columns that no row of JSON had, if the input has JSON. */
+    /** After {@link #read}: the paths of the dataset's fields that no row of JSON had, if the input has JSON. */
     public List<String> notInJson() {
-        return notInJson.stream()
+        return notInJson
+                .paths()
                 .filter(name -> !known.keys().contains(name))
                 .sorted()
                 .toList();
@@ -140,9 +137,7 @@ public final class Input {
     }
 
     private Row noteNames(JsonNode row) {
-        if (!notInJson.isEmpty()) {
-            row.fieldNames().forEachRemaining(name -> notInJson.remove(known.spelling(name)));
-        }
+        notInJson.note(row);
         return new Row.Json(row);
     }
 
