@@ -11,5 +11,6 @@ buffer when the blocks came.
 
 **Cost.** None.
 
-**Test.** A case in `BaseTest`, which failed before the fix. It covers the buffered reader alone. The script has not been run
-again.
+**Test.** A case in `BaseTest`, which failed before the fix. It covers the buffered reader alone.
+
+**Rerun.** Its script did not show it in one run at 0a32bc90. That proves little, since it has passed on unfixed code too.

@@ -19,3 +19,5 @@ nodes that it knows are replaced still needs a restart, as does a process that s
 follows no control state, such as a Spark task.
 
 **Test.** `LostDuringChangeIT`, `LogNodesTest`. `running_nodes_lose_the_renewed_log.py` no longer shows it.
+
+**Without the fix.** With Kafka's clients kept to their file's nodes, `LostDuringChangeIT` failed at a write after the last old node had gone.

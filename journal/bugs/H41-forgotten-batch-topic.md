@@ -16,3 +16,5 @@ grows the state for ever.
 the runbook says how to delete it.
 
 **Test.** `JanitorTest.theTopicOfAPushThatIsForgottenGoes`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

@@ -10,3 +10,5 @@
 it after its upgrade. So the state is marked as partial, and this release takes none that is.
 
 **Test.** `IdentityTest.aClientOfFormatOneGetsEveryDatasetThatItCanRead`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

@@ -10,3 +10,5 @@ own heartbeats.
 **Fix.** It keeps the cut, and compares it with the current version's only once the dataset takes writes.
 
 **Test.** `DoubtfulCutsTest.aCutFromBeforeAnyWriteCanBeUsedAgain`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

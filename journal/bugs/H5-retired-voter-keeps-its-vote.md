@@ -13,3 +13,5 @@
 **Cost.** As in H1.
 
 **Test.** `LostDuringChangeIT`, `VotePlanTest`. `retired_voter_keeps_its_vote.py` no longer shows it.
+
+**Without the fix.** With a leader that moves no vote, `LostDuringChangeIT` failed, as the change never ended.

@@ -12,5 +12,7 @@ Tarn passes it the new leader's announcement, but did so only for a higher epoch
 
 **Cost.** None.
 
-**Test.** `ChangingMembersTest` checks only that condition, and was not run without the fix. The tester's script no longer
+**Test.** `ChangingMembersTest` checks only that condition. The tester's script no longer
 shows it.
+
+**Without the fix.** That test failed. No test of real nodes shows the bug.

@@ -13,4 +13,6 @@ changes no vote while it lacks a member's address.
 
 **Cost.** Adding a log node needs this release's command.
 
-**Test.** `LostDuringChangeIT` and `ChangingMembersTest`; these two checks were not run without the fix.
+**Test.** `LostDuringChangeIT` and `ChangingMembersTest`.
+
+**Without the fix.** Each of the two tests failed without its half of the fix.

@@ -16,3 +16,6 @@ read beyond its own. A copy that is merely behind is never set aside, and is rep
 **Wrong guess.** The first fix left out the node that Kafka didn't count on, and the test still failed.
 
 **Test.** `OverrideIT`.
+
+**Rerun.** A script that cuts three streams' copies to different lengths passed at 0a32bc90, in one run: every write that
+some disk had was read.

@@ -9,3 +9,5 @@
 **Fix.** Hot keys need the read right, also for a user who may write to every dataset.
 
 **Test.** `RedactionTest`.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

@@ -10,3 +10,5 @@
 can't be made to work, since it can't read the checkpoint, and the stream beneath is trimmed.
 
 **Test.** `FormatOneViewTest`.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90: the old export exits with 1.

@@ -18,3 +18,5 @@ backup would leave it to the operator.
 **Test.** `BackupIT.aPipedBackupIsAsRecentAsTheEndOfItsExport`.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.
+
+**Without the fix.** The test failed without either half: with no age at all, and with one from before the scan.

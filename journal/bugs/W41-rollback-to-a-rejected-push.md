@@ -12,3 +12,5 @@ being left and those that plain rollbacks would have reached from it.
 A first fix caused [W51](W51-second-rollback-returns.md).
 
 **Test.** `ReleasesTest.aRejectedPushReturnsOnlyByName`.
+
+**Rerun.** Both testers' scripts passed on the first fix, at 0a32bc90, in one run each. Neither tries W51's steps.

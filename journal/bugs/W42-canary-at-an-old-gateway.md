@@ -9,3 +9,5 @@
 **Fix.** They are taken for foreign. Such a client sees no canary, in the canary's own region either.
 
 **Test.** `CodecTest.aClientThatCannotSayWhereItIsCountsAsAbroad`.
+
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

@@ -15,4 +15,4 @@ response.
 
 **Test.** `test_a_farewell_after_an_answer_is_not_taken_for_it`.
 
-**Rerun.** Its script was not run again.
+**Rerun.** Its script no longer shows it, in one run at 0a32bc90.

@@ -13,3 +13,5 @@
 **Test.** `BackupIT.anExportNamesOrderedDeletesAndARepeatedRestoreKeepsANewerSchema`.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.
+
+**Without the fix.** The test failed: the newer column was gone.

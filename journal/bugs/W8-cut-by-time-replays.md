@@ -24,3 +24,6 @@ A job whose clock is ahead of every log node's no longer has a second of grace.
 
 **Test.** `DoubtfulCutsTest.aMergeWithoutAnEventTimeNearTheTimeRefusesThePush` failed before.
 `aPutFromJustBeforeTheTimeLiesBelowTheCut` was an expected failure, and now gives the log nodes a bound. `ClockErrorsTest`.
+
+**Rerun of the first fix.** A copy of the script that takes the refusal passed at 0a32bc90, in one run. The refusal hides the
+script's put, so the copy is as strict only together with its variant `PUTS=1`.

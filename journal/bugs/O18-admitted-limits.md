@@ -1,0 +1,41 @@
+# O18: limits that the manual admits
+
+**Found by** a reviewer, a model: report review.md, A2, A14, A16, B6, B9, B14, B19 and section C, from the manual.
+
+## Fixed: an embedded reader answered for ever after its right had ended
+
+**How it showed.** Its user lost the read right, and it went on answering gets.
+
+**Cause.** It took the servers' refusal of its feed for an outage.
+
+**Fix.** While servers refuse its feed, it sends reads to them, and so gives their error. Its files stay, and `scan` reads them:
+the data has left the cluster, and its process could read the files anyway.
+
+**Wrong guess.** The first fix waited for the reader to lag and ask the servers. One of a dataset without streamed writes never
+lags, since the control state vouches for it.
+
+**Cost.** A reader whose certificate has ended stops answering too, as any client does.
+
+**Test.** `EmbeddedIT.itStopsAnsweringOnceItsRightIsTakenAway`, which failed before.
+
+## Limits of the design
+
+None has a test that is expected to fail, since no behaviour would pass one.
+
+| What happens | Why it stays |
+|---|---|
+| `--as-of now` hides what was streamed since the job read its inputs | That is what it asks for. Tarn can't see when a job read, and `tarn cut` says it exactly |
+| `ingest` and Spark can count a batch twice, or miss deletes, after `--confirm` | They stop first. What would tell has been trimmed or compacted away |
+| A Redis client's resend can land after a newer write | Redis's commands carry no id, so a resend is the same bytes as a new write |
+| `DEL` and `HSET` count what they were given | The log acknowledges a write before any replica applies it. A read beforehand could count wrongly, and would tell a mere writer which keys exist |
+| Values expire late while the log's time is in doubt | A leader can vouch only for the time that it saw pass. Counting more could expire values early |
+| A session fails in a cut-off region after it has seen newer data elsewhere | No answer there would keep Forward. Seen in `slow-region` |
+| One replica that returns with more lost records stops its partition until that loss is accepted | The others would answer without saved writes that are known to exist |
+| A `ReadCache` answers for up to 5 s after a right has ended | Asking a server is what it is there to avoid |
+
+## Slow, but no broken promise
+
+| What happens | What was tried |
+|---|---|
+| A partition answers nowhere for a while after all its replicas were down | With all 12 servers killed under a stream, all partitions answered 9.9 s after the command to start them, on an overloaded machine. In the simulation no read failed from 2 s after the start on. The 18 s on record followed a burst, which the servers had to read from the log again. Syncing stream stores would shorten that, at a cost to every write |
+| Two log disks that are slow in turn tripled the time of a save for 20 s | Not run again. No write failed then |
