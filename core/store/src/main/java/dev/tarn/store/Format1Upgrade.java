@@ -40,6 +40,11 @@ final class Format1Upgrade {
 
     private StreamState state = StreamState.START;
     private boolean exact = true;
+    private boolean hasSets;
+    /** As in {@link StoredWrites#add}. */
+    private long run;
+
+    private int runSchemaId;
 
     /** The entry that holds the write at an offset. */
     private record Write(long offset, int segment, int position, int size) {}
@@ -48,7 +53,7 @@ final class Format1Upgrade {
         this.directory = directory;
     }
 
-    static void runIfNeeded(Path directory, int segmentBytes) {
+    static void runIfNeeded(Path directory, int segmentBytes, boolean severalSchemas) {
         Disk.delete(draft(directory));
         List<Path> files = Disk.openDirectory(directory);
         Path first = StreamFiles.newestByFrom(files).get(0L);
@@ -56,7 +61,7 @@ final class Format1Upgrade {
             files.stream().filter(Format1Upgrade::isFromEarlierTry).forEach(Disk::delete);
             Format1Upgrade upgrade = new Format1Upgrade(directory);
             try {
-                upgrade.run(segmentBytes);
+                upgrade.run(segmentBytes, severalSchemas);
             } finally {
                 upgrade.mappings.forEach(Mapping::close);
                 Disk.delete(draft(directory));
@@ -79,12 +84,14 @@ final class Format1Upgrade {
         return directory.resolve("upgrade.tmp");
     }
 
-    private void run(int segmentBytes) {
+    private void run(int segmentBytes, boolean severalSchemas) {
         Map<Long, Path> chain = StreamFiles.newestByFrom(Disk.openDirectory(directory));
         Path first = chain.get(0L);
         for (Path file = chain.remove(0L); file != null; file = chain.remove(state.position())) {
             read(file);
         }
+        // A set that compaction dropped may have started its record, under a schema with other defaults.
+        exact &= !(severalSchemas && hasSets && state.completeAt() > state.trim());
         if (first != null && !(exact && state.complete())) {
             LOG.warn("{} can't be rewritten exactly, so its stream will be fetched again", directory);
             Disk.delete(first);
@@ -129,6 +136,7 @@ final class Format1Upgrade {
         if (composed.hasPut() || composed.hasDelete()) {
             writes.add(new Write(composed.getWholeOffset(), mappings.size(), position, size));
         }
+        hasSets |= composed.getUpdatesCount() > 0;
         composed.getUpdatesList()
                 .forEach(update -> writes.add(new Write(update.getOffset(), mappings.size(), position, size)));
     }
@@ -164,7 +172,7 @@ final class Format1Upgrade {
         }
     }
 
-    private static void add(ByteString key, long offset, ComposedValue composed, FeedChunkBuilder chunk) {
+    private void add(ByteString key, long offset, ComposedValue composed, FeedChunkBuilder chunk) {
         for (OffsetUpdates update : composed.getUpdatesList()) {
             if (update.getOffset() == offset) {
                 Delta.Builder delta = StoredWrites.setting(update.getUpdates(), UnaryOperator.identity());
@@ -175,7 +183,11 @@ final class Format1Upgrade {
                 StoredWrite write = StoredWrite.newBuilder()
                         .setDelta(delta.setOffset(offset))
                         .build();
-                StoredWrites.add(chunk, key, write, false, 0);
+                if (update.getUpdates().getSchemaId() != runSchemaId) {
+                    runSchemaId = update.getUpdates().getSchemaId();
+                    run = offset;
+                }
+                StoredWrites.add(chunk, key, write, false, run);
                 return;
             }
         }

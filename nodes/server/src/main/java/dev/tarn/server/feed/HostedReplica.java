@@ -73,7 +73,7 @@ final class HostedReplica {
             }
             Path directory = host.disk().claimStream(id);
             lossesAccepted = host.disk().lossesAccepted(id, dataset);
-            store = StreamStore.open(directory, host.resources().sizes().segment());
+            store = StreamStore.open(directory, host.resources().sizes().segment(), dataset.getSchemasCount() > 1);
             return noted;
         };
         life.when(
