@@ -8,10 +8,16 @@ few servers were up, though they were.
 **Cause.** Only the servers can show that neither disk at hand was rolled back past a write that it saved with west ([S13](S13-rollback.md)).
 With their disks gone, the harmless case and the harmful one look the same.
 
+The harmful one: central is cut off, west returns and saves a write with east, west is lost, and east's log disk comes back as it was when central last heard of it.
+Both disks at hand then hold, byte for byte, what they would if west had never returned. The write's only other traces were on east's and west's servers.
+
 **What changed.** Going on could lose a saved write unseen, so the log still waits for west or for `tarn log override`. It now says
 that the servers have lost their disks.
 
 **Options.** Controllers could keep the notes too. But to stand in for the servers they would have to have every note, and writes
 would then depend on them.
+
+**Left.** An emptied server that has since taken the control state from another region's counts as a witness again, though its note is gone. That spares the wait when
+only one region has restarted, but would miss the harmful case above. It was found by reading, and has not been reproduced.
 
 **Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.
