@@ -16,3 +16,5 @@ a key that both write all the time still gets one turn for each round trip.
 **Cost.** An entry in a map for each key in flight. That was not timed.
 
 **Test.** `WriteSequenceTest.writesOfOtherKeysDoNotTakeTurns`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

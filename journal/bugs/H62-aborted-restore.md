@@ -14,3 +14,5 @@ deleting the dataset is the way on from there.
 **Cost.** None.
 
 **Test.** `BackupIT.aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -18,3 +18,5 @@ for minutes: an id is remembered for no longer.
 **Cost.** Such a start waits 11 minutes, also where the dataset's ids came from another topic.
 
 **Test.** `IngestPositionIT.aReplayFromBeforeTheIdsThatAreRememberedWaitsUntilAllAreForgotten`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -24,7 +24,8 @@ or a put replaces it. A backup keeps it too.
 2 minutes. A deleted key stays on the disks, in about 80 bytes more than its own size, as it did under a checkpoint.
 
 **Left.** A key that was never deleted, and that the push lacks or has with a lower order, takes a late write from after the cut.
-That is what the push says of the key.
+That is what the push says of the key. By the code, and not tried: if both the log and all servers have lost the served version,
+such a push fails, and the dataset must be made anew.
 
 **Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`, whose first part failed before, and
 `BackupIT.anOrderedDeleteOutlastsPushesAndTheirBackup`.

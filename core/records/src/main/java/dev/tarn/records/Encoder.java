@@ -144,29 +144,48 @@ final class Encoder {
         List<Schema> branches = union.getTypes();
         boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
         Schema from = branchOf(source, value);
+        Set<String> unknown = Set.of();
         int index;
         if (isNull || !Types.nonNull(union).isUnion()) {
             index = Branches.first(branches, branch -> isNull == (branch.getType() == Schema.Type.NULL));
         } else if (from != null) {
             index = Conversion.branch(source == null ? from : source, from, union);
-        } else if (writeFirstThatFits(union, value)) {
-            return;
         } else {
+            unknown = new HashSet<>();
+            if (writeFirstThatFits(union, value, unknown)) {
+                return;
+            }
+            unknown.addAll(inNoRecord(branches, value));
             index = Branches.NONE;
         }
         if (index == Branches.NONE) {
-            throw Misfit.expected(union, value);
+            throw Misfit.expected(union, value).lacking(unknown);
         }
         out.writeLong(index);
         writeBranch(branches.get(index), from, value);
     }
 
-    private boolean writeFirstThatFits(Schema union, @Nullable Object value) {
+    /** The names in an object that none of these types has as a field. */
+    private static List<String> inNoRecord(List<Schema> types, @Nullable Object value) {
+        List<Schema> records = types.stream().filter(Types::isRecord).toList();
+        if (records.isEmpty() || value instanceof IndexedRecord || !isObject(value)) {
+            return List.of();
+        }
+        return entries(records.get(0), value).stream()
+                .map(entry -> String.valueOf(entry.getKey()))
+                .filter(name -> records.stream().allMatch(record -> Names.find(record, name) == null))
+                .toList();
+    }
+
+    /** @param unknown gets the names for which a branch was refused */
+    private boolean writeFirstThatFits(Schema union, @Nullable Object value, Set<String> unknown) {
         List<Schema> branches = union.getTypes();
         for (boolean own : new boolean[] {true, false}) {
             for (int i = 0; i < branches.size(); i++) {
                 Schema branch = branches.get(i);
-                if (own == isOwnType(union, branch, value) && mayFit(branch, value) && tryBranch(i, branch, value)) {
+                if (own == isOwnType(union, branch, value)
+                        && mayFit(branch, value)
+                        && tryBranch(i, branch, value, unknown)) {
                     return true;
                 }
             }
@@ -206,7 +225,7 @@ final class Encoder {
         return union.getIndexNamed(Schema.Type.INT.getName()) != null;
     }
 
-    private boolean tryBranch(int index, Schema branch, @Nullable Object value) {
+    private boolean tryBranch(int index, Schema branch, @Nullable Object value, Set<String> unknown) {
         int start = out.size();
         try {
             out.writeLong(index);
@@ -215,6 +234,7 @@ final class Encoder {
         } catch (Misfit e) {
             out.truncate(start);
             out.spend(FAILED_BRANCH_COST);
+            unknown.addAll(e.unknownNames());
             return false;
         }
     }

@@ -2,11 +2,13 @@ package dev.tarn.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericFixed;
@@ -20,8 +22,8 @@ final class Misfit extends TarnException {
     private static final int MAX_SHOWN_CHARS = 300;
 
     private String path = "";
-    /** The name that the schema doesn't have, if that is the fault. */
-    private @Nullable String unknownName;
+    /** Names in the input that the schema doesn't have, if that may be the fault. */
+    private ImmutableSet<String> unknownNames = ImmutableSet.of();
 
     private boolean schemaAtFault;
 
@@ -44,8 +46,7 @@ final class Misfit extends TarnException {
     static Misfit unknownField(Schema record, String name) {
         Misfit unknown = new Misfit("is not in the schema, which has "
                 + showNames(record.getFields().stream().map(Schema.Field::name)));
-        unknown.unknownName = name;
-        return unknown.in(name);
+        return unknown.lacking(Set.of(name)).in(name);
     }
 
     static Misfit inNoOneSchema(String path) {
@@ -97,9 +98,13 @@ final class Misfit extends TarnException {
         return schemaAtFault;
     }
 
-    @Nullable
-    String unknownName() {
-        return unknownName;
+    Misfit lacking(Set<String> names) {
+        unknownNames = ImmutableSet.copyOf(names);
+        return this;
+    }
+
+    Set<String> unknownNames() {
+        return unknownNames;
     }
 
     String path() {

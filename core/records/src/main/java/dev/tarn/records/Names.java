@@ -99,7 +99,7 @@ public final class Names {
                 && NUMBERING.matcher(name.substring(stem.length())).matches();
     }
 
-    private static String lowerCase(String name) {
+    static String lowerCase(String name) {
         return name.toLowerCase(Locale.ROOT);
     }
 }

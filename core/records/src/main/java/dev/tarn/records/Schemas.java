@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class Schemas {
     private final Supplier<Integer> currentId =
             Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
     private final Supplier<Set<String>> fieldNames = Suppliers.memoize(this::allFieldNames);
+    private final Supplier<Set<String>> spellings = Suppliers.memoize(this::allSpellings);
     private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
     private final PerSchema<Map<String, String>> firstNames;
     private final PerSchema<PerSchema<RecordResolution>> resolutions;
@@ -259,19 +261,20 @@ public final class Schemas {
         try {
             return encoder.apply(newest);
         } catch (Misfit first) {
-            String name = first.unknownName();
-            if (newestOnly || name == null || !fieldNames.get().contains(name)) {
+            if (newestOnly
+                    || first.unknownNames().stream()
+                            .noneMatch(name -> spellings.get().contains(Names.lowerCase(name)))) {
                 throw first;
             }
-            boolean topLevel = first.path().equals(name);
-            boolean removed = topLevel && fieldType(name).isPresent();
+            boolean topLevel = first.unknownNames().equals(Set.of(first.path()));
+            boolean removed = topLevel && fieldType(first.path()).isPresent();
             for (int id : topLevel
                     ? new int[0]
                     : usableIds().filter(id -> id != newest).toArray()) {
                 try {
                     return encoder.apply(id);
                 } catch (Misfit other) {
-                    removed |= other.unknownName() != null && !other.path().equals(first.path());
+                    removed |= !other.unknownNames().isEmpty() && !other.path().equals(first.path());
                 }
             }
             throw removed ? Misfit.inNoOneSchema(first.path()) : first;
@@ -385,6 +388,16 @@ public final class Schemas {
         } catch (Misfit e) {
             return false;
         }
+    }
+
+    /** The names and aliases of all fields that there have been, in lower case. */
+    private Set<String> allSpellings() {
+        return usableIds()
+                .boxed()
+                .flatMap(id -> Types.allFields(value(id)).stream())
+                .flatMap(field -> Stream.concat(Stream.of(field.name()), field.aliases().stream()))
+                .map(Names::lowerCase)
+                .collect(toSet());
     }
 
     private Set<String> allFieldNames() {

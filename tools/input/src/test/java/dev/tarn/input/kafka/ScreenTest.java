@@ -12,6 +12,8 @@ import java.util.Map;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScreenTest implements Screen.Schemas {
     private static final Dataset OLD = Dataset.newBuilder()
@@ -60,16 +62,20 @@ class ScreenTest implements Screen.Schemas {
                 .hasSize(1);
     }
 
-    @Test
-    void keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad() {
-        String row = "{'type':'record','name':'R','fields':[{'name':'id','type':'string'},{'name':'home','type':"
-                + "['null',{'type':'record','name':'H','fields':[{'name':'city','type':'string'}%s]}]}%s]}";
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"'null'|zip", "'null'|ZIP", "'null','string'|zip"})
+    void keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad(String otherBranches, String zip) {
+        String row = "{'type':'record','name':'R','fields':[{'name':'id','type':'string'},{'name':'home','type':" + "["
+                + otherBranches + ",{'type':'record','name':'H','fields':[{'name':'city','type':'string'}%s]}]}%s]}";
         String optional = ",{'name':'%s','type':['null','int'],'default':null}";
         Screen later = screenOf(
                 row.formatted(optional.formatted("zip"), optional.formatted("old")),
                 row.formatted("", optional.formatted("added")));
 
-        assertThat(later.decode(message(0, "{'id':'ann','home':{'city':'Oslo','zip':1}}")))
+        assertThat(later.decode(message(0, "{'id':'ann','home':{'city':'Oslo','" + zip + "':1}}")))
                 .hasSize(1);
         assertThat(later.decode(message(1, "{'id':'ann','home':{'city':'Oslo','old':1}}")))
                 .isEmpty();
