@@ -12,13 +12,15 @@ dataset didn't exist, also after the servers were back.
 A log can still be founded beside servers whose disks are only set aside. A new client races its sources, and in a full test run
 one took that log's empty state from a controller while the servers were starting. A state without datasets now wins no race.
 
-**What remains.** Beside such a log, a client that starts while every server is down keeps the empty state until it restarts.
+A client that starts while every server is down still takes that state, as nothing in reach knows better. It kept it until it
+restarted. Now a client whose state has no datasets starts over from a source of another log that has some, which it meets when it
+next probes its servers, within 5 s.
 
 **Options.** Founding by a command would add a step to every first start.
 
 **Cost.** A new cluster's controllers aren't ready before its servers run. If their cluster file lists no servers, there is
 nobody to ask.
 
-**Test.** `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
+**Test.** `AnotherLogTest`, `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
 while the servers were down. It now sees that refused, and founds it beside servers whose disks are set aside.
 `new_log_hides_the_datasets.py` no longer shows the bug.

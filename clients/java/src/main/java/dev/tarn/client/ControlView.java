@@ -53,7 +53,7 @@ final class ControlView {
         this.transport = transport;
         this.lifetime = lifetime;
         this.salt = salt;
-        follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY);
+        follower = new StateFollower(loop, transport, this::sources, ControlFold.EMPTY).preferringDatasets();
     }
 
     ClusterState state() {

@@ -207,7 +207,7 @@ final class FakeCluster implements Transport {
     @Override
     public CompletableFuture<Reply> call(String address, Call call, long timeoutMs) {
         return deliver(address, 0, timeoutMs, node -> switch (call.getKindCase()) {
-            case SYNC_STATE -> feed.answer(call.getSyncState());
+            case SYNC_STATE -> (node.ownState == null ? feed : node.ownState).answer(call.getSyncState());
             case COMMAND -> completedFuture(fold(call.getCommand()));
             case DESCRIBE_SERVER -> completedFuture(describe(node));
             case DIGEST -> completedFuture(digest(node, call.getDigest().getPosition()));

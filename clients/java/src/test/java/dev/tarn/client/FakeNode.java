@@ -6,6 +6,7 @@ import dev.tarn.proto.BaseCoding;
 import dev.tarn.proto.Reply;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.StateFeed;
 import dev.tarn.protocol.get.ArrayPool;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -34,6 +35,10 @@ final class FakeNode {
 
     @Nullable
     ErrorCode failure;
+
+    /** In place of the cluster's. */
+    @Nullable
+    StateFeed ownState;
 
     /** Its entries fail the client's check. It stops serving once it has checked them itself. */
     boolean damaged;

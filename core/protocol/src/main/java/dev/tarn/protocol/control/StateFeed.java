@@ -196,14 +196,18 @@ public final class StateFeed {
     public void reset(ClusterState snapshot) {
         ControlFold.checkFormat(snapshot.getFormat());
         if (snapshot.getNextOffset() > state.getNextOffset()) {
-            state = DurationKeys.marked(snapshot);
-            awaitedOffset = snapshot.getNextOffset();
-            tail.clear();
-            tailBytes = 0;
-            tailStart = snapshot.getNextOffset();
-            notableOffset = snapshot.getNextOffset();
-            publishSoon(true);
+            replace(snapshot);
         }
+    }
+
+    void replace(ClusterState snapshot) {
+        state = DurationKeys.marked(snapshot);
+        awaitedOffset = snapshot.getNextOffset();
+        tail.clear();
+        tailBytes = 0;
+        tailStart = snapshot.getNextOffset();
+        notableOffset = snapshot.getNextOffset();
+        publishSoon(true);
     }
 
     /** Jumps to a snapshot from another node, and keeps it for those who ask this one next. */

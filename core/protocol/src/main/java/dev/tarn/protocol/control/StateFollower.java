@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a copy of the control state by long-polling other nodes. The copy never goes backward, and never takes
- * anything from a source of another {@link Lineage}.
+ * anything from a source of another {@link Lineage}, but see {@link #preferringDatasets}.
  *
  * <p>It stays with one source until that fails or has gone stale, then takes the next, and now and then checks whether
  * a source that it prefers is back. Any thread may call.
@@ -55,6 +55,7 @@ public final class StateFollower implements AutoCloseable {
     private final Supplier<List<String>> sources;
     private final StateFeed feed;
     private volatile boolean closed;
+    private boolean prefersDatasets;
     private volatile @Nullable TarnException lastFailure;
     private @Nullable String source;
     private int failuresInARow;
@@ -81,6 +82,15 @@ public final class StateFollower implements AutoCloseable {
         this.sources = sources;
         this.feed = feed;
         this.lastProbeMs = loop.nowMs();
+    }
+
+    /**
+     * For a client. A state without datasets may be that of a log which was founded anew while the servers were away. It
+     * then gives way to another lineage's that has some, as it would at a restart.
+     */
+    public StateFollower preferringDatasets() {
+        prefersDatasets = true;
+        return this;
     }
 
     public void start() {
@@ -278,10 +288,35 @@ public final class StateFollower implements AutoCloseable {
                 .whenComplete((fresh, failure) -> {
                     if (failure != null && TarnException.from(failure).code() == ErrorCode.CONFLICT) {
                         suspectLoss(TarnException.from(failure).getMessage());
+                        startOverFrom(address);
                     } else if (failure == null && fresh) {
                         feed.setLogLost(null);
                     }
                 });
+    }
+
+    private void startOverFrom(String address) {
+        if (!prefersDatasets || state().getDatasetsCount() > 0) {
+            return;
+        }
+        Call first = Call.newBuilder()
+                .setSyncState(SyncState.newBuilder().setPosition(Lineage.position(ControlFold.EMPTY)))
+                .build();
+        transport
+                .call(address, first, timeoutMs)
+                .thenAcceptAsync(
+                        reply -> {
+                            ClusterState other = Snapshots.stateAfter(reply.getStateUpdate());
+                            if (other.getDatasetsCount() > 0
+                                    && !other.getPartial()
+                                    && state().getDatasetsCount() == 0) {
+                                ControlFold.checkFormat(other.getFormat());
+                                feed.replace(other);
+                                source = address;
+                                poll();
+                            }
+                        },
+                        loop);
     }
 
     /** While another source keeps this copy fresh, it is the one that says so which has gone astray. */

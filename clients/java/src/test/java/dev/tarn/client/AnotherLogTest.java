@@ -1,0 +1,37 @@
+package dev.tarn.client;
+
+import static dev.tarn.client.FakeCluster.keys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.ClusterState;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.control.ControlFold;
+import dev.tarn.protocol.control.StateFeed;
+import org.junit.jupiter.api.Test;
+
+/** The controllers have founded a new log, and the servers still hold the datasets of the old one. */
+class AnotherLogTest {
+    @Test
+    void aClientThatStartedWhileTheServersWereDownReadsOnceTheyAreBack() {
+        FakeCluster cluster = new FakeCluster();
+        cluster.change(state -> state.setLogId(1));
+        ClusterState empty =
+                ControlFold.EMPTY.toBuilder().setLogId(2).setNextOffset(1_000).build();
+        StateFeed newLog = new StateFeed(cluster.loop, empty);
+        cluster.loop.repeat(100, () -> newLog.freshness().advanceTo(cluster.loop.nowMs()));
+        cluster.nodes("").forEach(node -> node.failure = ErrorCode.UNAVAILABLE);
+        cluster.nodes("controller").forEach(node -> {
+            node.failure = null;
+            node.ownState = newLog;
+        });
+        RawDataset dataset = cluster.connect().raw("d");
+        cluster.assertFails(dataset.getAllAsync(keys(1), ReadOptions.DEFAULT), ErrorCode.NOT_FOUND);
+
+        cluster.nodes("").forEach(node -> node.failure = null);
+        cluster.loop.runFor(6_000);
+
+        assertThat(cluster.await(dataset.getAllAsync(keys(1), ReadOptions.DEFAULT))
+                        .values())
+                .doesNotContainNull();
+    }
+}
