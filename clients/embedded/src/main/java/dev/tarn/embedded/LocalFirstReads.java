@@ -14,6 +14,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.View;
+import dev.tarn.protocol.runtime.Freshness;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.server.read.ReadService;
 import java.time.Duration;
@@ -42,7 +43,7 @@ final class LocalFirstReads implements ReadSource {
     private final ReadService replicas;
     private final ReadSource servers;
     private final ReadRight right;
-    private final StaleCopy stale;
+    private final StaleCopy stale = new StaleCopy();
     private final Loop loop;
 
     LocalFirstReads(Follower follower, ReadService replicas, ReadSource servers, ReadRight right, Loop loop) {
@@ -51,7 +52,6 @@ final class LocalFirstReads implements ReadSource {
         this.servers = servers;
         this.right = right;
         this.loop = loop;
-        stale = new StaleCopy(follower);
     }
 
     @Override
@@ -102,7 +102,7 @@ final class LocalFirstReads implements ReadSource {
             if (serving == null || serving.lacksThePush() || options.heldPush() != 0 || right.isDenied()) {
                 return fromServers(remainingMs());
             }
-            return switch (stale.advice(serving, startMs)) {
+            return switch (advice(serving)) {
                 case READ_HERE -> hereOrFromServers(serving);
                 case PROBE_SERVERS -> {
                     // Nobody waits for it, and no session sees it.
@@ -113,6 +113,12 @@ final class LocalFirstReads implements ReadSource {
                     stale.learnFrom(fromServers(Math.min(FRESHER_WAIT_MS, remainingMs() / 2)))
                             .exceptionallyCompose(_ -> hereOrFromServers(serving));
             };
+        }
+
+        private StaleCopy.Advice advice(Serving serving) {
+            return follower.health().stuck()
+                    ? stale.advice(serving::freshAsOfMs, () -> Freshness.NEVER, startMs)
+                    : stale.advice(serving::streamFreshAsOfMs, serving::rationedMs, startMs);
         }
 
         private CompletableFuture<ValueViews> hereOrFromServers(Serving serving) {

@@ -94,6 +94,9 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
 
     @SuppressWarnings("ReferenceEquality")
     boolean hasSameRowsAs(Serving other) {
-        return version == other.version && announced == other.announced;
+        return version == other.version
+                && announced == other.announced
+                && view.codec().schemas().currentId()
+                        == other.view.codec().schemas().currentId();
     }
 }

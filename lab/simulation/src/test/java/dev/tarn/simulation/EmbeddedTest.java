@@ -116,6 +116,19 @@ class EmbeddedTest {
     }
 
     @Test
+    void aListenerIsToldThatANewSchemaHasChangedEveryRow() {
+        play(simulation -> {
+            SimApplication application = ready(simulation, "east");
+            simulation.runFor(1_000);
+            int swaps = application.swaps;
+            simulation.faults.ask(
+                    simulation.traffic.clients().getFirst().admin().addSchema(Rows.DATASET, Rows.schema(1)));
+            simulation.runFor(3_000);
+            assertThat(application.swaps).isEqualTo(swaps + 1);
+        });
+    }
+
+    @Test
     void aReaderFollowsAnotherRegionWhileItsOwnServersAreDown() {
         play(simulation -> {
             SimApplication application = ready(simulation, "east");

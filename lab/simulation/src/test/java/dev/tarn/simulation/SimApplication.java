@@ -41,6 +41,9 @@ final class SimApplication extends SimNode {
     /** The keys of its partitions. */
     final long[] keys;
 
+    /** How often its listener was told that any row may have changed. */
+    int swaps;
+
     private final List<Integer> partitions;
     private @Nullable Life life;
     private long localReadsBefore;
@@ -160,6 +163,7 @@ final class SimApplication extends SimNode {
 
         @Override
         public void onSwap(long version) {
+            swaps++;
             rows = Optional.of(this)
                     .filter(life().mirror()::equals)
                     .flatMap(_ -> readHere())
