@@ -13,7 +13,9 @@ behind it. Alone it waits its 30 s as before.
 **Options.** Letting later batches pass would end the wait altogether, but would have to compare their keys with those of
 every batch that they pass, or a key's writes would change their order.
 
-**Cost.** Plain writes still wait up to 10 s behind such a batch.
+**Cost.** Plain writes still wait behind such a batch in the first 10 s of the controllers' outage, which outlasts a failover.
+At first each such batch had its own 10 s, so a steady writer of ids delayed all others for the whole outage.
 
-**Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, which failed before the fix.
+**Test.** `WriteStallTest.aFirstIdThatNoControllerTakesHoldsUpNoOtherWriteForLong`, and `onceTheControllersHaveBeenAwayForThatLongItHoldsUpNoneAtAll`.
+Both failed before.
 `one_id_stalls_all_writes.py` no longer shows it.

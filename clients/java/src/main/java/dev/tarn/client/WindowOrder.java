@@ -53,7 +53,8 @@ final class WindowOrder {
             int partition, StreamRecord record, Supplier<CompletableFuture<Log.Saved>> append) {
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
         Pending write = new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, new CompletableFuture<>());
-        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> append.get()
+        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> CompletableFuture.completedFuture(append)
+                .thenCompose(Supplier::get)
                 .whenComplete((saved, failure) ->
                         judged(line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
         line.waiting.add(write);

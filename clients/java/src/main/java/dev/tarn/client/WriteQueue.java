@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,7 @@ final class WriteQueue {
 
     private final Loop loop;
     private final Lifetime lifetime;
+    private final LongSupplier controllersHeardMs;
     private final long maxWaitingBytes;
     /** Only those that hold something, since callers can make up names. */
     private final Map<String, Lane> lanes = new HashMap<>();
@@ -132,7 +134,9 @@ final class WriteQueue {
     private long sentBytes;
     private long waitingBytes;
 
-    WriteQueue(Loop loop, Lifetime lifetime, long heapBytes) {
+    /** @param controllersHeardMs the last time at which a controller is known to have worked */
+    WriteQueue(Loop loop, Lifetime lifetime, LongSupplier controllersHeardMs, long heapBytes) {
+        this.controllersHeardMs = controllersHeardMs;
         this.loop = loop;
         this.lifetime = lifetime;
         // A waiting write takes two to four times its size in heap, and millions of them swamp the collector.
@@ -247,7 +251,9 @@ final class WriteQueue {
             return Step.GONE;
         }
         if (!prepared.isDone()) {
-            if (lane.readyWaiters == 0 || loop.nowMs() - first.sinceMs < PATIENCE_MS) {
+            // One outage costs the others that patience once, and not for each such batch.
+            long awayMs = loop.nowMs() - Math.min(first.sinceMs, controllersHeardMs.getAsLong());
+            if (lane.readyWaiters == 0 || awayMs < PATIENCE_MS) {
                 return Step.WAIT;
             }
             // They can't pass it, or a key's writes would change their order.

@@ -69,7 +69,11 @@ final class Writer {
         plain = new Way(log, null);
         this.control = control;
         this.commands = commands;
-        queue = new WriteQueue(loop, lifetime, Runtime.getRuntime().maxMemory());
+        queue = new WriteQueue(
+                loop,
+                lifetime,
+                control.follower.freshness()::asOfMs,
+                Runtime.getRuntime().maxMemory());
     }
 
     CompletableFuture<WriteResult> write(

@@ -228,7 +228,7 @@ class WriteOverloadTest {
             }
         };
         for (int round = 1; round <= 2000; round++) {
-            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), 0);
+            WriteQueue queue = new WriteQueue(new VirtualLoop(), new Lifetime(), () -> 0, 0);
             IntStream.range(0, 16).parallel().forEach(i -> queue.submit("d", neverSaved));
             assertThat(sent).hasValue(4L * round);
         }

@@ -38,6 +38,19 @@ class WriteStallTest {
     }
 
     @Test
+    void onceTheControllersHaveBeenAwayForThatLongItHoldsUpNoneAtAll() {
+        cluster.cutOff = true;
+        cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
+        var withId = dataset.writeAsync(List.of(FIRST_ID));
+        var plain = dataset.writeAsync(List.of(PUT));
+
+        cluster.loop.runFor(100);
+
+        assertThat(plain).isCompletedWithValueMatching(WriteResult::saved);
+        assertThat(withId.join().outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
+    }
+
+    @Test
     void oneThatHoldsUpNobodyWaitsForAController() {
         var withId = dataset.writeAsync(List.of(FIRST_ID));
         cluster.loop.runFor(WriteQueue.PATIENCE_MS + 1000);
