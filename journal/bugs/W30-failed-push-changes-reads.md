@@ -23,7 +23,7 @@ again after a failure changes reads meanwhile, and makes the column a removed on
 may have used them. It also aborted a push when another schema came in between, and missed a schema that was derived before
 another push's activation and registered after it, which hid that push's columns.
 
-**What remains.** A dataset's first schema is shown at once. A canary counts as served, so its columns stay as they do after a
+**What remains.** A canary counts as served, so its columns stay as they do after a
 rollback. Clients of earlier releases see an unshown schema and may write with it, so a failed push's column keeps its type, and
 a read that meets such a value shows the column.
 

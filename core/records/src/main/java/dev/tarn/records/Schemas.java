@@ -148,6 +148,10 @@ public final class Schemas {
         if (!orderBy.isEmpty()) {
             OrderColumn.check(value, orderBy);
         }
+        if (currentId() == 0) {
+            // No row of a first push that isn't served can be read under it, unless that push joins it.
+            return;
+        }
         JoinedFields joined = new JoinedFields();
         parsableIds().forEach(id -> {
             checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
@@ -220,7 +224,11 @@ public final class Schemas {
      */
     public String join(int unshownId) {
         requireShown(row(unshownId));
-        return distinct(evolve(row(unshownId)));
+        String text = evolve(row(unshownId));
+        Schema joined = parse(text);
+        SchemaRules.checkKey(keyColumns, joined, row(unshownId));
+        Resolution.ofRecords(value(unshownId), withoutKey(joined)).check("the push's schema", "the dataset's");
+        return distinct(text);
     }
 
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */

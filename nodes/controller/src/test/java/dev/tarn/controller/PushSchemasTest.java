@@ -23,10 +23,14 @@ import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** When reads show the columns that a push brings. */
 class PushSchemasTest {
+    private static final String NO_SCHEMA = "no-schema";
+
     private final FakeCluster cluster = new FakeCluster();
 
     private static Schema with(String column) {
@@ -38,11 +42,13 @@ class PushSchemasTest {
     }
 
     @BeforeEach
-    void createDataset() {
+    void createDataset(TestInfo test) {
         cluster.run(command()
                 .setCreateDataset(CreateDataset.newBuilder()
-                        .setSchema(with("n").toString())
                         .setSpec(DatasetSpec.newBuilder().setPartitions(1).addKeyColumns("id"))));
+        if (!test.getTags().contains(NO_SCHEMA)) {
+            add("n", 0);
+        }
     }
 
     private Schemas schemas() {
@@ -179,6 +185,46 @@ class PushSchemasTest {
         cluster.loop.runFor(1_000);
         assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
         assertThat(shown()).containsExactly("other");
+    }
+
+    private void beginRequiring(long push, String column) {
+        Schema row = SchemaBuilder.record("Row")
+                .fields()
+                .requiredLong("id")
+                .requiredLong(column)
+                .endRecord();
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(push)));
+        cluster.run(command().setAddSchema(schemas().evolve(row)).setSchemaOfPush(push));
+    }
+
+    @Test
+    @Tag(NO_SCHEMA)
+    void aFirstPushThatFailsLeavesNoColumnAndBindsNoLaterSchema() {
+        beginRequiring(1, "junk");
+        cluster.run(command().setAbortPush(AbortPush.newBuilder().setPushId(1)));
+        assertThat(schemas().currentId()).isZero();
+
+        beginRequiring(2, "n");
+        load(2, false);
+        Schema wider = SchemaBuilder.record("Row")
+                .fields()
+                .requiredLong("id")
+                .requiredLong("n")
+                .requiredLong("later")
+                .endRecord();
+        cluster.run(command().setAddSchema(schemas().evolve(wider)));
+        assertThat(shown()).containsExactly("n", "later");
+    }
+
+    @Test
+    @Tag(NO_SCHEMA)
+    void ofTwoFirstPushesOneWhoseRowsCantBeReadBesideTheOthersIsAborted() {
+        beginRequiring(1, "a");
+        beginRequiring(2, "b");
+        load(1, false);
+        load(2, false);
+        assertThat(States.push(cluster.dataset(), 2).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
+        assertThat(shown()).containsExactly("a");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.tarn.client.ReadResult;
 import dev.tarn.client.TarnClient;
 import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.proto.Dataset;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
@@ -73,7 +74,7 @@ public final class GetDocument implements Json.Content {
 
     /** Whole values cost a server less than a projection does, and the gateway may hold them already. */
     private static boolean areAll(List<String> fields, Dataset dataset) {
-        if (dataset.getSchemasCount() == 0) {
+        if (PushSchemas.newestShown(dataset) == 0) {
             return false;
         }
         List<Schema.Field> all =

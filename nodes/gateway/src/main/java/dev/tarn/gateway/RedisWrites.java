@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import dev.tarn.client.Write;
 import dev.tarn.gateway.RedisRead.Found;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Names;
@@ -101,7 +102,7 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
             Executor later = CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
             return completedFuture(command).thenComposeAsync(this::clearFields, later);
         }
-        if (absent && (found.isBytes() || found.result().dataset().getSchemasCount() == 0)) {
+        if (absent && (found.isBytes() || PushSchemas.newestShown(found.result().dataset()) == 0)) {
             return completedFuture(0);
         }
         List<String> known = names.stream()

@@ -155,10 +155,10 @@ public final class ControlFold {
                     DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
                 }
             }
-            case OPEN_STREAM -> dataset.setStreamed(true);
+            case OPEN_STREAM -> PushSchemas.openStream(dataset);
             case TAKE_IDS -> {
                 States.requireUpgraded(state, "A write with an id");
-                dataset.setStreamed(true).setTakesIds(true);
+                PushSchemas.openStream(dataset.setTakesIds(true));
             }
             case SET_QUOTA -> DatasetRules.setQuota(dataset, command.getSetQuota());
             case ACCEPT_LOSS -> {

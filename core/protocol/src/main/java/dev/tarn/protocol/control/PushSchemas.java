@@ -60,8 +60,7 @@ public final class PushSchemas {
         if (id <= before && !unshown) {
             return;
         }
-        // Without a first schema no server could read a key.
-        if (command.getSchemaOfPush() == 0 || id == 1) {
+        if (command.getSchemaOfPush() == 0 || (shown == 0 && dataset.getStreamed())) {
             if (over != shown) {
                 throw changedMeanwhile();
             }
@@ -114,6 +113,14 @@ public final class PushSchemas {
                     .ifPresent(
                             push -> PushRules.replace(dataset, push.toBuilder().addSchemas(last)));
         }
+    }
+
+    /** A writer of an earlier release may use a schema that isn't shown, and later ones must then fit it. */
+    static void openStream(Dataset.Builder dataset) {
+        if (newestShown(dataset) == 0) {
+            show(dataset, List.of(dataset.getSchemasCount()));
+        }
+        dataset.setStreamed(true);
     }
 
     static void show(Dataset.Builder dataset, List<Integer> ids) {

@@ -10,6 +10,7 @@ import dev.tarn.input.InputOptions;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
@@ -47,7 +48,7 @@ public final class FileWrite {
             InputOptions options,
             WriteRules rules) {
         boolean needsInference =
-                dataset.getSchemasCount() == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
+                PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
         try (InputFiles files = new InputFiles(List.of(path), options).open(!needsInference)) {
             FileWrite write = new FileWrite(new Input(files, dataset), dataset, rules);
