@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.tarn.broker.copy.Inventory;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.BrokerSet;
@@ -125,7 +126,7 @@ final class Guard {
                     return keep(Trust.PROVEN);
                 }
                 case Verdict.Doubt(List<String> absent) -> {
-                    Optional<String> objection = askServers(absent)
+                    Optional<String> objection = askServers(absent, reports)
                             .or(() -> awaitedHolders(absent, reports)
                                     .filter(_ -> !(CleanStops.hasKeptAllEnds(node) && CleanStops.isLatest(node))));
                     if (objection.isEmpty()) {
@@ -199,10 +200,10 @@ final class Guard {
                         BinaryOperator.maxBy(LogNotes.ORDER));
     }
 
-    private Optional<String> askServers(List<String> absent) {
+    private Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
         Testimony testimony = node.servers().get();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
-        Map<NodeConfig, DiskReport> reports = node.peers().askForEnds();
+        Map<NodeConfig, DiskReport> reports = atHand(judged, node.peers().askForEnds());
         reports.values().stream()
                 .filter(Judge::remembers)
                 .forEach(report -> report.getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max)));
@@ -215,6 +216,11 @@ final class Guard {
                 .objection(node.self().region(), ends)
                 .or(() -> testimony.objection(latestMetadata(reports)))
                 .or(() -> testimony.objection(node.self().region(), away, roster.majority()));
+    }
+
+    /** A node that has come back since the verdict may know that this disk is old, so its records must not vouch for it. */
+    static Map<NodeConfig, DiskReport> atHand(Map<NodeConfig, DiskReport> judged, Map<NodeConfig, DiskReport> now) {
+        return Maps.filterKeys(now, Maps.filterValues(judged, Judge::remembers)::containsKey);
     }
 
     private void skipEpochs(Map<NodeConfig, DiskReport> reports) throws IOException {
