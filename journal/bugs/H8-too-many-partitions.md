@@ -14,7 +14,7 @@ an eighth for growth. At the limit a node neither takes nor fetches a record tha
 Shortly before that it shows as nearly full, and the supervisor has other copies lead.
 Counting the spare segments as bytes of disk would have refused writes that fit in the open ones.
 
-**Left.** A log that is already past the limit needs a higher one to start.
+**Left.** Past seven eighths a checkpoint is refused like any push, so the stream isn't trimmed until the limit is raised or a log node is added. A log that is already past the limit needs a higher one to start.
 
 **Cost.** A node holds an eighth fewer partitions.
 

@@ -7,7 +7,7 @@
 **Cause.** Such a write took an offset of the lost history. A halted replica was past that offset, and so took the write for applied.
 
 **Fix.** A log node that starts as a holder, or is overridden, asks the servers how far they have read. Below that it takes only heartbeats (`LostOffsets`).
-It asks again every 2 s while any is ahead, so a server that goes away blocks nothing for good.
+It asks again every 2 s while any is ahead, so a server that goes away blocks nothing for good. A round in which none answers changes nothing.
 
 **Wrong guess.** At first it asked only after an override, and the script still showed the bug. Disks that are all rolled back together agree with each other,
 so the log had gone on with no override.

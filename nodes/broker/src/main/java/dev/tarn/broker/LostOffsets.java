@@ -60,6 +60,10 @@ final class LostOffsets {
 
     private boolean findServersAhead(Supplier<Map<String, Long>> ends) {
         Map<String, Long> furthest = servers.get().furthest();
+        if (furthest.isEmpty()) {
+            // Silence changes nothing.
+            return !read.isEmpty();
+        }
         Map<String, Long> own = ends.get();
         Map<String, Long> ahead = Map.copyOf(
                 Maps.filterEntries(furthest, at -> at.getValue() > own.getOrDefault(at.getKey(), Long.MAX_VALUE)));
