@@ -65,7 +65,9 @@ public final class KeptKeys {
         StreamState state = snapshot.stream().state();
         Delta found = reader.delta(entry);
         Delta delta = Deltas.hasExpired(found, state.clock()) ? Deltas.expired(found) : found;
-        if (!delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
+        // A tie of orders goes by the last put, which a merged row no longer shows.
+        boolean mayTie = delta.hasOrder() && delta.getChangesCount() > 0;
+        if (!mayTie && !delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
             byte[] value = reader.resolve(entry, state, null, _ -> {}).value();
             if (value != null && value.length <= Limits.VALUE_BYTES && Deltas.showsOrder(delta, value, codec)) {
                 return row(value);

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestoredRowsTest {
     private static final String SCHEMA = """
             {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
-              {"name": "t", "type": "long", "default": 0}, {"name": "needed", "type": "long"},
+              {"name": "t", "type": "long", "default": 0, "tarn.ties": "needed"}, {"name": "needed", "type": "long"},
               {"name": "n", "type": "int", "default": %d}, {"name": "d", "type": "double", "default": 0},
               {"name": "seen", "type": {"type": "array", "items": "string"}, "default": []}%s]}""";
     private static final String EXTRA = ", {\"name\": \"extra\", \"type\": \"string\", \"default\": \"%s\"}";
@@ -119,6 +119,21 @@ class RestoredRowsTest {
 
         assertThat(copy.read(restored, "k").equals(original.read(version, "k"))).isTrue();
         assertThat(copy.read(other, "k")).isNull();
+    }
+
+    @Test
+    void aTieStillGoesByTheLastPut() {
+        spec.setOrderBy("t");
+        BareReplica original = replica();
+        Layers version = original.serve(Beneath.of(null, 0));
+        BareReplica.Writes writes = original.under(1);
+        original.write(writes.put("k", Map.of("t", 5, "needed", 8)), writes.set("k", Map.of("t", 5, "needed", 0)));
+        BareReplica copy = replica();
+        Layers restored = copy.serve(restore(backUp(original, version), copy));
+
+        List.of(original, copy).forEach(replica -> replica.write(writes.put("k", Map.of("t", 5, "needed", 4))));
+
+        assertThat(copy.read(restored, "k")).isEqualTo(original.read(version, "k"));
     }
 
     @Test
