@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.tarn.local.Layout;
 import dev.tarn.verify.chaos.Chaos;
+import dev.tarn.verify.chaos.Finding;
 import dev.tarn.verify.chaos.Outcome;
 import dev.tarn.verify.chaos.Scenario;
 import dev.tarn.verify.chaos.scenario.Scenarios;
@@ -62,6 +63,11 @@ class ChaosIT {
     private static void judge(Outcome outcome) {
         System.out.println(outcome.text());
         assertThat(outcome.status()).as(outcome::text).isNotEqualTo(Outcome.Status.FAILED);
-        assumeTrue(outcome.status() == Outcome.Status.PASSED, outcome::text);
+        boolean whole = outcome.findings().stream().allMatch(finding -> finding.status() == Finding.Status.MET);
+        // A developer's machine may lack the cores or a tool. CI's must not.
+        if (Boolean.parseBoolean(System.getenv("CI"))) {
+            assertThat(whole).as(outcome::text).isTrue();
+        }
+        assumeTrue(whole, outcome::text);
     }
 }

@@ -6,9 +6,11 @@ import dev.tarn.client.Admin;
 import dev.tarn.local.LocalNode;
 import dev.tarn.local.Poll;
 import dev.tarn.protocol.config.Role;
+import dev.tarn.push.PushResult;
 import dev.tarn.verify.chaos.Run;
 import dev.tarn.verify.chaos.bed.Testbed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,6 +28,37 @@ final class Drains {
         run.mark("Drain " + region);
         watchReadsLeave(run, servers, admin.setRegionDrained(region, true));
         run.push(region);
+        run.mark("Restore " + region);
+        watchReadsReturn(run, servers, admin.setRegionDrained(region, false));
+    }
+
+    /** The faults of {@code rebuild-storm}, without the size and the limits on latency that need a quiet machine. */
+    static void rebuild(Run run) {
+        String region = run.any(REGIONS);
+        String other = run.any(Run.otherRegions(region));
+        List<LocalNode> servers = run.bed().nodes(Role.SERVER, region);
+        Admin admin = run.client(other).admin();
+        run.mark("Drain " + region);
+        watchReadsLeave(run, servers, admin.setRegionDrained(region, true));
+
+        List<LocalNode> victims = new ArrayList<>(servers);
+        Run.otherRegions(region).forEach(rest -> victims.add(run.line(rest, 0).getFirst()));
+        long lostMs = run.nowMs();
+        run.faults().kill(victims);
+        run.faults().wipe(victims);
+        CompletableFuture<PushResult> push = run.startPush(other);
+        run.recoverUnaided();
+        run.await("The push", push);
+        long rebuiltMs = run.nowMs();
+        run.demand().none("No write fails", figures -> {
+            var meanwhile = figures.between(lostMs, rebuiltMs);
+            return (long) meanwhile.writes().size() - meanwhile.saved().size();
+        });
+        run.demand()
+                .count(
+                        "Writes go on",
+                        figures -> figures.between(lostMs, rebuiltMs).saved().size(),
+                        n -> n > 0);
         run.mark("Restore " + region);
         watchReadsReturn(run, servers, admin.setRegionDrained(region, false));
     }

@@ -83,7 +83,11 @@ public final class Scenarios {
             new Scenario(
                     "merges",
                     "Counters and lists go through a cut, two canaries, a lost region, a rebuild and a rollback",
-                    Releases::merges));
+                    Releases::merges),
+            new Scenario(
+                    "drain-rebuild",
+                    "A drained region's servers, and one in each other region, are rebuilt beside a push",
+                    Drains::rebuild));
 
     /** Too long for every run of the tests. */
     private static final Scenario REGION_AND_NODE = new Scenario(
