@@ -35,6 +35,10 @@ final class Health {
                 return Optional.of(server.name() + " counts as down");
             }
         }
+        return firstReplicaProblem(bed, state, lagMs);
+    }
+
+    static Optional<String> firstReplicaProblem(Testbed bed, ClusterState state, long lagMs) {
         return state.getDatasetsMap().values().stream()
                 .flatMap(dataset -> replicaProblem(bed, dataset, lagMs).stream())
                 .findFirst();

@@ -164,6 +164,14 @@ public final class Run implements AutoCloseable {
         demands.that("It recovers unaided", true, "%,d ms".formatted(recover()));
     }
 
+    /** Returns whether every replica has come to serve and caught up, in a drained region too. */
+    public boolean awaitReplicas() {
+        return Poll.until(
+                PATIENCE,
+                () -> Health.firstReplicaProblem(bed, anyClient().admin().state(), CAUGHT_UP_LAG_MS)
+                        .isEmpty());
+    }
+
     private void awaitHealthy(LongSupplier lagMs) {
         if (!Poll.until(PATIENCE, () -> problem(lagMs).isEmpty())) {
             throw new TarnException(

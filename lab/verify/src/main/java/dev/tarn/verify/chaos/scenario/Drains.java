@@ -47,9 +47,11 @@ final class Drains {
         run.faults().kill(victims);
         run.faults().wipe(victims);
         CompletableFuture<PushResult> push = run.startPush(other);
-        run.recoverUnaided();
+        run.faults().heal();
         run.await("The push", push);
+        boolean rebuilt = run.awaitReplicas();
         long rebuiltMs = run.nowMs();
+        run.demand().that("All is rebuilt", rebuilt, "%,d ms".formatted(rebuiltMs - lostMs));
         run.demand().none("No write fails", figures -> {
             var meanwhile = figures.between(lostMs, rebuiltMs);
             return (long) meanwhile.writes().size() - meanwhile.saved().size();
