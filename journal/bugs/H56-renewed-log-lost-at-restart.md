@@ -17,3 +17,4 @@ knows only the brokers that weren't fenced when it last asked, which may be one.
 **Cost.** None.
 
 **Test.** `StuckClientsTest` has a case for each kind of client, and all three fail without the fix.
+The tester's script no longer shows it.

@@ -1,0 +1,22 @@
+# O14: `slow-region` recovered late in one run of five
+
+**Found by** the scenario itself. It failed again in one of three runs on a loaded machine, with its logs kept.
+
+**How it showed.** Round trips to the region that led the quorum became 800 ms. The others must save as usual from 10 s on, and did so from 11 s on.
+
+**Cause.** Two waits came on top of the 4 s that it takes to notice, resign and elect.
+
+- The new leader was deposed 0.5 s after it began, and a second election cost 2 s. Kafka lets a leader that has resigned stand again after 0.75 to
+  1.5 s. Its news of the resignation is slow too, so the others often elect only by their own timeouts, and its candidacy arrives just after that.
+  The times fit that, but Kafka's log at that level doesn't name the candidate.
+- A benched node was fenced only by its own next heartbeat. Over such a link that seldom arrives, so the new leader waited out a whole session of 3 s.
+
+**Fix.** A voter that resigns stands for no election for 2.5 s more. The quorum's leader fences a benched node at once.
+
+**Cost.** If only the voter that resigned can win, the quorum is without a leader for 2.5 s longer.
+
+**Test.** `slow-region`, unchanged. It passed 7 of 7 short runs afterwards, on a machine loaded 2 to 7 times over. In the four that were
+measured, the last write that took over 750 ms was sent 3.7 to 5.9 s after the fault; in the run that failed it was 10 s. So few runs don't prove a
+rare failure gone, and no test shows either half of the fix alone.
+
+**Left.** The stall of five minutes, and the 25 s of failed writes after a frozen region, were not reproduced. [H26](H26-expired-write-spoils-the-next.md) could explain the second.
