@@ -16,6 +16,8 @@ can be spared.
 Copies that fall in count as progress, and each change that doesn't help doubles the wait, up to 80 s. Otherwise a log that is only slow to
 start would have its leaders changed for ever.
 
+A node that refuses a leader is no successor. Such a refusal can follow an override, and it stays the operator's to settle.
+
 **Options.** A first attempt let `Bench` count eligible copies for a node whose sync had hung. That is one more sign, and does nothing for H22.
 An election for the one partition can't work, since Kafka keeps a leader that is the last in sync.
 

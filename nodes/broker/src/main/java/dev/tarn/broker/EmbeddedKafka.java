@@ -139,6 +139,17 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     }
 
     @Override
+    public boolean isRefusing() {
+        return loadedBroker()
+                .filter(loaded -> loaded.replicaManager()
+                                .replicaFetcherManager()
+                                .failedPartitions()
+                                .size()
+                        > 0)
+                .isPresent();
+    }
+
+    @Override
     public void hangUp() {
         loadedBroker()
                 .ifPresent(loaded -> ConnectionLimit.closeDownTo(0, loaded.socketServer(), ConnectionLimit.FOR_BROKER));

@@ -28,7 +28,7 @@ final class Stalls {
      * How the brokers stand.
      *
      * @param stuck those that say that they save nothing
-     * @param fit those that are up, have room, and aren't stuck
+     * @param fit those that are up, have room, and are neither stuck nor refusing
      */
     record Brokers(Set<Integer> stuck, Set<Integer> fit, Partition.Links links) {}
 

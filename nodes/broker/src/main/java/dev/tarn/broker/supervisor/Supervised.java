@@ -13,6 +13,9 @@ public interface Supervised {
     /** Of the partitions that its broker believes it leads. */
     Map<TopicPartition, Lead> leads();
 
+    /** Whether it has stopped following some partition's leader. */
+    boolean isRefusing();
+
     /** Closes the connections that others have to its broker. */
     void hangUp();
 

@@ -238,7 +238,7 @@ public final class Supervisor implements AutoCloseable {
     private void deposeStalled(BenchingController voter, MetadataImage image, Survey survey, Verdict verdict) {
         Set<Integer> stuck = ids(survey.stuck().stream());
         Set<Integer> up = playing(image).map(BrokerRegistration::id).collect(toSet());
-        Set<Integer> fit = Sets.difference(Sets.intersection(up, ids(survey.withRoom().stream())), stuck);
+        Set<Integer> fit = Sets.intersection(up, ids(survey.fit().stream()));
         stalls.observe(partitions(image), new Stalls.Brokers(stuck, fit, links(verdict)), nowMs())
                 .map(image.cluster()::broker)
                 .ifPresent(leader -> {

@@ -1,5 +1,7 @@
 package dev.tarn.broker.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.proto.RegionLink;
@@ -88,6 +90,15 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
                         || node.getValue().getSyncMicros() > 1000 * STUCK_MS
                         || node.getValue().getQuorumSilent())
                 .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Those that could take another's place. Where copies disagree, an operator decides which counts. */
+    List<NodeConfig> fit() {
+        List<NodeConfig> stuck = stuck();
+        return withRoom().stream()
+                .filter(node -> !stuck.contains(node)
+                        && !requireNonNull(vitals.get(node)).getRefusing())
                 .toList();
     }
 

@@ -67,6 +67,7 @@ final class Vitals {
         kafka.map(Supervised::isShortOfSegments).ifPresent(vitals::setShortOfSegments);
         return vitals.setBytesPerSecond(bytesPerSecond)
                 .setStalledMs(stalledMs(kafka.map(Supervised::leads).orElse(Map.of()), nowMs))
+                .setRefusing(kafka.filter(Supervised::isRefusing).isPresent())
                 .setQuorumSilent(isQuorumSilent(nowMs))
                 .setCopiesBehind(nowMs - inSyncMs > BEHIND_MS ? behind : 0)
                 .setFreeBytes(dir.getUsableSpace())

@@ -2,9 +2,14 @@ package dev.tarn.broker.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.proto.LogVitals;
+import dev.tarn.protocol.config.LogNodes;
+import dev.tarn.protocol.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +60,27 @@ class StallsTest {
         assertThat(watch(60_000, List.of(lastHolder), SOUND)).isEmpty();
         assertThat(watch(60_000, List.of(ALONE), oneUnfit)).isEmpty();
         assertThat(watch(60_000, List.of(ALONE), apart)).isEmpty();
+    }
+
+    @Test
+    void onlyASoundNodeWithRoomIsFitToSucceed() {
+        LogVitals sound = LogVitals.newBuilder()
+                .setTotalBytes(1L << 40)
+                .setFreeBytes(1L << 39)
+                .build();
+        Map<NodeConfig, LogVitals> heard = new HashMap<>();
+        Map.of(
+                        "sound", sound.toBuilder(),
+                        "full", sound.toBuilder().setFreeBytes(0),
+                        "refusing", sound.toBuilder().setRefusing(true),
+                        "hung", sound.toBuilder().setSyncMicros(6_000_000),
+                        "stalled", sound.toBuilder().setStalledMs(6_000),
+                        "deaf", sound.toBuilder().setQuorumSilent(true))
+                .forEach((name, vitals) -> heard.put(LogNodes.at(name, "east", "host", 1), vitals.build()));
+        Survey survey = new Survey(List.of("east"), heard);
+
+        assertThat(survey.fit()).map(NodeConfig::name).containsExactly("sound");
+        assertThat(survey.stuck()).map(NodeConfig::name).containsExactlyInAnyOrder("hung", "stalled", "deaf");
     }
 
     @Test
