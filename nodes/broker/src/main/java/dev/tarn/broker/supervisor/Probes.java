@@ -27,6 +27,7 @@ final class Probes {
     private final Transport transport;
     private final LongSupplier clockMs;
     private final Map<NodeConfig, Answer> answers = new ConcurrentHashMap<>();
+    private volatile List<NodeConfig> probed = List.of();
 
     Probes(Transport transport, LongSupplier clockMs) {
         this.transport = transport;
@@ -34,6 +35,7 @@ final class Probes {
     }
 
     void send(List<NodeConfig> others) {
+        probed = others;
         answers.keySet().retainAll(others);
         for (NodeConfig node : others) {
             long sentMs = clockMs.getAsLong();
@@ -71,6 +73,11 @@ final class Probes {
         return RegionLink.newBuilder()
                 .setRegion(region)
                 .setSilent(roundTripMs.isEmpty())
+                .addAllUnheard(probed.stream()
+                        .filter(node -> node.region().equals(region))
+                        .filter(node -> !answers.containsKey(node) || isGone(node))
+                        .map(NodeConfig::name)
+                        .toList())
                 .setRoundTripMs((int) roundTripMs.orElse(0))
                 .build();
     }

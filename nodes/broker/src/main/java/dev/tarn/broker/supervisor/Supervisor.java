@@ -214,7 +214,7 @@ public final class Supervisor implements AutoCloseable {
             sweptEpoch = epoch.get();
             fenceLostRegions(voter, image, survey.connected());
         } else if (election.isDone()) {
-            placeLeaders(new Leaders(voter.controller(), image), verdict.hub(), survey);
+            placeLeaders(new Leaders(voter.controller(), image), verdict, survey);
         }
         if (!epoch.equals(Optional.of(sweptEpoch)) || sweptEpoch == resignedEpoch) {
             // Without a quorum no copy can fall in or out, so only a wait under this leader counts.
@@ -268,13 +268,15 @@ public final class Supervisor implements AutoCloseable {
     }
 
     /** A failure needs no handling: the next round starts from what has come of it. */
-    private void placeLeaders(Leaders leaders, Optional<String> hub, Survey survey) {
+    private void placeLeaders(Leaders leaders, Verdict verdict, Survey survey) {
+        Set<Integer> cutOff = ids(verdict.cutOff().keySet().stream());
+        Optional<String> hub = verdict.hub();
         if (hub.isPresent()) {
-            election = leaders.to(
-                    ids(lineup.nodes().stream().filter(node -> node.region().equals(hub.get()))));
-        } else if (survey.withRoom().size() < survey.vitals().size()) {
-            // One node's full disk must not stop writes that the others can save.
-            election = leaders.to(ids(survey.withRoom().stream()));
+            election = leaders.to(Sets.difference(
+                    ids(lineup.nodes().stream().filter(node -> node.region().equals(hub.get()))), cutOff));
+        } else if (survey.withRoom().size() < survey.vitals().size() || !cutOff.isEmpty()) {
+            // One node's full disk or lost route must not stop writes that the others can save.
+            election = leaders.to(Sets.difference(ids(survey.withRoom().stream()), cutOff));
         } else if (nowMs() - rebalancedMs >= REBALANCE_MS) {
             rebalancedMs = nowMs();
             election = leaders.toPreferred();
@@ -304,6 +306,7 @@ public final class Supervisor implements AutoCloseable {
         verdict.badLinks()
                 .forEach((ends, link) ->
                         described.putBadLinks(String.join(" - ", ends), link == Survey.Link.SLOW ? "slow" : "cut"));
+        verdict.cutOff().forEach((node, region) -> described.putBadLinks(node.name() + " - " + region, "cut"));
         suspects.forEach((node, cause) -> {
             if (benched.contains(KafkaLayout.brokerId(node))) {
                 described.putBenched(node.name(), cause);

@@ -47,6 +47,16 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
                 .filter(link -> link.getRegion().equals(to));
     }
 
+    /** Whether the node is up, and the region's voters hear others beside it but not this one. */
+    boolean isCutFrom(NodeConfig node, String region) {
+        List<RegionLink> reports = measured(region, node.region())
+                .filter(link -> !link.getSilent())
+                .toList();
+        return vitals.containsKey(node)
+                && !reports.isEmpty()
+                && reports.stream().allMatch(link -> link.getUnheardList().contains(node.name()));
+    }
+
     long links(String region, Link kind) {
         return regions.stream()
                 .filter(other -> !other.equals(region) && link(region, other) == kind)

@@ -2,6 +2,8 @@ package dev.tarn.broker.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.tarn.broker.supervisor.Survey.Link;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.HashMap;
@@ -15,6 +17,10 @@ import java.util.stream.Stream;
 final class Verdicts {
     private static final long LINK_SUSTAIN_MS = 1_000;
     private static final long LINK_HOLD_MS = 10_000;
+
+    /** A node that starts is not heard by all voters at once. */
+    private static final long ROUTE_SUSTAIN_MS = 2_000;
+
     private static final long DISK_SUSTAIN_MS = 2_000;
 
     /** A disk has less to do on the bench, so only its return shows whether it is mended. */
@@ -22,12 +28,14 @@ final class Verdicts {
 
     /**
      * @param suspects the nodes that should sit out, and why
+     * @param cutOff the nodes that should lead nothing, and the regions whose writers can't reach them
      * @param hub the region that should lead every partition
      * @param resignation why this voter should not lead the quorum
      * @param badLinks by their two regions, those that have been slow or silent for a while
      */
     record Verdict(
             Map<NodeConfig, String> suspects,
+            SetMultimap<NodeConfig, String> cutOff,
             Optional<String> hub,
             Optional<String> resignation,
             Map<List<String>, Link> badLinks) {
@@ -43,6 +51,7 @@ final class Verdicts {
     private final Map<String, Sign> slowRegions = new HashMap<>();
     private final Map<String, Sign> hubs = new HashMap<>();
     private final Map<List<String>, Sign> links = new HashMap<>();
+    private final Map<List<String>, Sign> routes = new HashMap<>();
     private final Sign outranked;
 
     Verdicts(NodeConfig self, List<NodeConfig> nodes, List<NodeConfig> voters, long nowMs) {
@@ -87,7 +96,22 @@ final class Verdicts {
                 .or(() -> fitHubs.stream()
                         .filter(region -> survey.links(region, Link.GOOD) > 0)
                         .findFirst());
-        return new Verdict(suspects, hub, resignation(survey, suspects, nowMs), badLinks(survey, nowMs));
+        return new Verdict(
+                suspects, cutOff(survey, nowMs), hub, resignation(survey, suspects, nowMs), badLinks(survey, nowMs));
+    }
+
+    private SetMultimap<NodeConfig, String> cutOff(Survey survey, long nowMs) {
+        SetMultimap<NodeConfig, String> cut = HashMultimap.create();
+        for (NodeConfig node : nodes) {
+            for (String region : survey.regions()) {
+                if (routes.computeIfAbsent(
+                                List.of(node.name(), region), _ -> new Sign(ROUTE_SUSTAIN_MS, LINK_HOLD_MS, nowMs))
+                        .observe(survey.isCutFrom(node, region), nowMs)) {
+                    cut.put(node, region);
+                }
+            }
+        }
+        return cut;
     }
 
     private Map<List<String>, Link> badLinks(Survey survey, long nowMs) {

@@ -1,5 +1,6 @@
 package dev.tarn.broker.supervisor;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.broker.supervisor.Verdicts.Verdict;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class CutLinksTest {
     private static final List<String> REGIONS = List.of("east", "central", "west");
 
-    private final List<NodeConfig> nodes = IntStream.range(0, 3)
+    private final List<NodeConfig> nodes = IntStream.range(0, 4)
             .mapToObj(i -> new NodeConfig("log" + i, Role.LOG, REGIONS.get(i % 3), "z", "h", "h", 1, "d"))
             .toList();
     private final Map<NodeConfig, LogVitals> heard = new HashMap<>();
@@ -35,12 +36,30 @@ class CutLinksTest {
     }
 
     private Verdict afterTenSeconds() {
-        Verdicts verdicts = new Verdicts(nodes.getFirst(), nodes, nodes, 0);
+        Verdicts verdicts = new Verdicts(nodes.getFirst(), nodes, nodes.subList(0, 3), 0);
         Survey survey = new Survey(REGIONS, heard);
         for (long nowMs = 100; nowMs < 10_000; nowMs += 100) {
             verdicts.judge(survey, nowMs);
         }
         return verdicts.judge(survey, 10_000);
+    }
+
+    @Test
+    void aNodeThatIsUpButThatOneRegionCannotHearIsCutOff() {
+        IntStream.range(0, 3).forEach(voter -> hear(voter, 2));
+        LogVitals.Builder west = requireNonNull(heard.get(nodes.get(2))).toBuilder();
+        west.getLinksBuilder(0).addUnheard("log3");
+        heard.put(nodes.get(2), west.build());
+        assertThat(afterTenSeconds().cutOff().entries()).as("while it is down").isEmpty();
+
+        heard.put(nodes.get(3), LogVitals.getDefaultInstance());
+        assertThat(afterTenSeconds().cutOff().entries()).containsExactly(Map.entry(nodes.get(3), "west"));
+
+        west.getLinksBuilder(0).setSilent(true);
+        heard.put(nodes.get(2), west.build());
+        assertThat(afterTenSeconds().cutOff().entries())
+                .as("with the whole link cut")
+                .isEmpty();
     }
 
     @Test
