@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Deposes a leader under which a partition saves nothing, though its other copies could, whatever the cause. It does no
@@ -36,8 +37,8 @@ final class Stalls {
 
     private final Map<Integer, Wait> waits = new HashMap<>();
     private final Map<Integer, Sign> holds = new HashMap<>();
+    private final Map<Integer, Long> longerPatienceMs = new HashMap<>();
     private Set<Integer> deposed = Set.of();
-    private long patienceMs = FIRST_PATIENCE_MS;
     private long observedMs;
     private long troubleMs;
 
@@ -50,9 +51,10 @@ final class Stalls {
     Optional<Integer> observe(List<Partition> partitions, Brokers brokers, long nowMs) {
         long stepMs = Math.min(LONGEST_STEP_MS, nowMs - observedMs);
         Multiset<Integer> stalled = HashMultiset.create();
-        partitions.stream()
+        List<Partition> heldUp = partitions.stream()
                 .filter(partition -> isHeldUp(partition, brokers))
-                .forEach(partition -> stalled.add(partition.leader()));
+                .toList();
+        heldUp.forEach(partition -> stalled.add(partition.leader()));
         waits.keySet().retainAll(stalled.elementSet());
         // Fewer than before is progress, as while copies fall in after a restart.
         stalled.forEachEntry((leader, count) -> waits.compute(
@@ -61,17 +63,23 @@ final class Stalls {
         if (!stalled.isEmpty()) {
             troubleMs = nowMs;
         } else if (nowMs - troubleMs > CALM_MS) {
-            patienceMs = FIRST_PATIENCE_MS;
+            longerPatienceMs.clear();
         }
         Optional<Integer> due = waits.entrySet().stream()
-                .filter(wait -> wait.getValue().ms >= patienceMs)
+                .filter(wait -> wait.getValue().ms >= patienceMs(wait.getKey()))
                 .map(Map.Entry::getKey)
                 .findFirst();
         due.ifPresent(leader -> {
             holds.computeIfAbsent(leader, _ -> new Sign(1, HOLD_MS, observedMs));
-            waits.clear();
             // If that doesn't help, the copies may only need more time, and each change of leader would cost them some.
-            patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
+            long longerMs = Math.min(2 * patienceMs(leader), MOST_PATIENCE_MS);
+            heldUp.stream()
+                    .filter(partition -> partition.leader() == leader)
+                    .flatMapToInt(partition -> IntStream.of(partition.replicas()))
+                    .forEach(copy -> {
+                        waits.remove(copy);
+                        longerPatienceMs.merge(copy, longerMs, Math::max);
+                    });
         });
         deposed = holds.entrySet().stream()
                 .filter(hold -> hold.getValue().observe(due.equals(Optional.of(hold.getKey())), nowMs))
@@ -79,6 +87,10 @@ final class Stalls {
                 .collect(Collectors.toSet());
         observedMs = nowMs;
         return due;
+    }
+
+    private long patienceMs(int leader) {
+        return longerPatienceMs.getOrDefault(leader, FIRST_PATIENCE_MS);
     }
 
     /** Those that should sit out, so that they aren't given the lead again at once. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Broker 1 leads a partition that brokers 1, 2 and 3 hold. */
@@ -81,6 +82,16 @@ class StallsTest {
 
         assertThat(survey.fit()).map(NodeConfig::name).containsExactly("sound");
         assertThat(survey.stuck()).map(NodeConfig::name).containsExactlyInAnyOrder("hung", "stalled", "deaf");
+    }
+
+    @Test
+    void leadersThatAreNotEachOthersSuccessorsDoNotWaitInLine() {
+        List<Partition> rack = IntStream.of(4, 5, 6)
+                .mapToObj(
+                        leader -> new Partition(leader, new int[] {leader, 2, 3}, new int[] {leader}, new int[] {2}, 2))
+                .toList();
+
+        assertThat(watch(7_000, rack, SOUND)).containsExactlyInAnyOrder(4, 5, 6);
     }
 
     @Test
