@@ -18,9 +18,6 @@ start would have its leaders changed for ever.
 
 A node that refuses a leader is no successor. Such a refusal can follow an override, and it stays the operator's to settle.
 
-At first every change doubled the wait of all leaders. A tester, a model, cut off three nodes of one region, which then lost their leads after
-13, 24 and 45 s. Now only the copies of the partitions that were held up wait longer.
-
 **Options.** A first attempt let `Bench` count eligible copies for a node whose sync had hung. That is one more sign, and does nothing for H22.
 An election for the one partition can't work, since Kafka keeps a leader that is the last in sync.
 

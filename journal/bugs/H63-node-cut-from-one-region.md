@@ -15,3 +15,4 @@ others beside it, leads nothing that another copy in sync can lead. The status l
 **Cost.** Meanwhile no leader goes back to its usual node. A route that only a region's writers have lost, and not its voters, is still unseen.
 
 **Test.** `CutLinksTest`, for the verdict alone, which could not be stated before the fix. Only the tester's script shows the move on real nodes.
+It no longer shows the bug.

@@ -1,0 +1,13 @@
+# H66: stalled leaders were deposed ever more slowly
+
+**Found by** a tester, a model, who attacked the fix of [H21](H21-hung-leader-never-benched.md).
+
+**How it showed.** Three log nodes of one region were cut off at once. They lost their leads after 13, 24 and 45 s, and writes failed meanwhile.
+
+**Cause.** Each change of leader restarted and doubled the wait of all leaders, though it had helped.
+
+**Fix.** It does so only for the copies of the partitions that were held up, which alone can be the successors.
+
+**Cost.** None.
+
+**Test.** `StallsTest`. It was written with the fix, and not run on the old code.
