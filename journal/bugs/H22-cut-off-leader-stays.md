@@ -10,7 +10,7 @@ to its partitions failed for as long as that lasted.
 **Fix.** The rule of [H21](H21-hung-leader-never-benched.md). Its followers drop out of sync, and it is deposed 5 s later. No
 node probes more than before.
 
-**Cost.** Writes wait 10 to 13 s under that rule. [H63](H63-node-cut-from-one-region.md)'s fix mostly moves the lead sooner, and keeps it away.
+**Cost.** Writes wait 10 to 13 s under that rule. [H63](H63-node-cut-from-one-region.md)'s fix keeps the lead away from it for as long as the cut lasts.
 
 **Test.** `StallsTest`, and `HungLeaderIT` for the rule on real nodes. No test in the project cuts one node's links.
 `cut_off_leader_stays.py` does, and no longer shows it.

@@ -17,5 +17,5 @@ the idlest, and a reader's useful ones are never idle.
 **Cost.** While the quorum is lost, clients of a broker that saves nothing connect again every 3 s. A client that begins at a stale broker
 waits as long.
 
-**Test.** `StaleBrokerIT` for the broker's half. `StuckClientsTest` shows that the real producer then asks another.
+**Test.** `StaleBrokerIT` for the broker's half, which fails without the fix. `StuckClientsTest` shows that the real producer then asks another.
 `clients_stick_to_stale_broker.py` no longer shows it.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `StallsTest`. It was written with the fix, and not run on the old code.
+In the tester's script no write fails now, and all are saved 11 s after the cut. H63's fix acts there too.
