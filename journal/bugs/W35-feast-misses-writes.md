@@ -17,7 +17,7 @@ with the next `apply`, and are written without it until then. Controllers refuse
 **Options.** Both times don't fit into one 64-bit order. A read before the write would race. A second column in the dataset's
 settings would leave existing views out, as those can't change.
 
-**Cost.** A tie reads the key's last row. Rows from before the `apply` have no second value, so the later write wins over them.
+**Cost.** A tie reads the key's last row. Rows from before the `apply` have no such column, so the later write wins over them.
 
 **Test.** `test_a_process_reads_what_all_its_threads_have_just_written`; `TiesTest`; and
 `test_a_late_row_does_not_replace_its_correction`, which was an expected failure against a mock and now runs on a cluster.

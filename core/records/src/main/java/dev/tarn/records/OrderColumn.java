@@ -62,17 +62,18 @@ public final class OrderColumn {
 
     /** Whether two whole values have one order, and the first is lower in the second column, which both must have. */
     public boolean losesTie(ByteBuffer value, ByteBuffer other) {
-        OptionalLong own = ofSecond(value);
-        OptionalLong others = ofSecond(other);
+        String second = second(value);
+        if (second == null) {
+            return false;
+        }
+        // The other may be from before the schema named that column.
+        OrderColumn column = new OrderColumn(schemas, second);
+        OptionalLong own = column.ofValue(value);
+        OptionalLong others = column.ofValue(other);
         return own.isPresent()
                 && others.isPresent()
                 && own.getAsLong() < others.getAsLong()
                 && ofValue(value).equals(ofValue(other));
-    }
-
-    private OptionalLong ofSecond(ByteBuffer value) {
-        String second = second(value);
-        return second == null ? OptionalLong.empty() : new OrderColumn(schemas, second).ofValue(value);
     }
 
     private @Nullable String second(ByteBuffer value) {

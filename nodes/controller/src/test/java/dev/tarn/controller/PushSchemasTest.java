@@ -4,6 +4,7 @@ import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
@@ -185,6 +186,22 @@ class PushSchemasTest {
         cluster.loop.runFor(1_000);
         assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
         assertThat(shown()).containsExactly("other");
+    }
+
+    @Test
+    @KnownBug(value = "H65", failsWith = "the push after the removal of a column that its rows lack")
+    void aPushOutlastsTheRemovalOfAColumnThatItsRowsLack() {
+        begin(1, "new");
+        SealPush.Builder seal = SealPush.newBuilder().setPushId(1).setHold(true);
+        seal.getManifestBuilder()
+                .addLackedColumns("n")
+                .addPartitions(PartitionManifest.newBuilder().setKeys(1));
+        cluster.run(command().setSealPush(seal));
+        cluster.run(command().setAddSchema(with("other").toString()));
+        cluster.loop.runFor(1_000);
+        assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage())
+                .as("the push after the removal of a column that its rows lack")
+                .isEqualTo(Push.Stage.SEALED);
     }
 
     private void beginRequiring(long push, String column) {

@@ -2,6 +2,7 @@ package dev.tarn.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.server.delta.Layers;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,8 +60,29 @@ class TiesTest {
             for (Layers either : List.of(version, checkpointed)) {
                 assertThat(Stream.of("pushed", "corrected", "at once", "newer", "moved", "old", "deleted")
                                 .map(key -> replica.read(either, key).get("made")))
-                        .containsExactly(2L, 2L, 2L, 1L, 1L, 1L, 1L);
+                        .containsExactly(2L, 2L, 2L, 1L, 1L, 2L, 1L);
             }
+        }
+    }
+
+    @Test
+    @KnownBug(value = "W60", failsWith = "the row after a late put under an earlier schema")
+    void aPutUnderASchemaFromBeforeThePropertyLosesItsTieToo() {
+        Dataset dataset = Dataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder()
+                        .addKeyColumns("id")
+                        .setPartitions(1)
+                        .setOrderBy("t"))
+                .addSchemas(SCHEMA.formatted(""))
+                .addSchemas(SCHEMA.formatted(", \"tarn.ties\": \"made\""))
+                .build();
+        try (BareReplica replica = new BareReplica(dir, dataset, Sizes.DEFAULT)) {
+            Layers version = replica.serve(replica.push(Map.of("other", row(1, 1, ""))));
+            replica.write(
+                    replica.under(2).put("k", row(5, 2, "")), replica.under(1).put("k", row(5, 1, "")));
+            assertThat(replica.read(version, "k").get("made"))
+                    .as("the row after a late put under an earlier schema")
+                    .isEqualTo(2L);
         }
     }
 
