@@ -11,3 +11,5 @@ The refusal saved nothing. Other refusals drop none.
 
 **Test.** `test_a_dataset_that_is_made_again_gets_a_new_session`. It replaces H48's test, which expected failures until the
 session had lapsed.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -29,3 +29,5 @@ a read that meets such a value shows the column.
 
 **Test.** `PushSchemasTest`, whose case for the aborted held push was an expected failure, and
 `ReleasesIT.onlyThoseWhoReadAHeldPushSeeItsNewColumn`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -21,3 +21,5 @@ settings would leave existing views out, as those can't change.
 
 **Test.** `test_a_process_reads_what_all_its_threads_have_just_written`; `TiesTest`; and
 `test_a_late_row_does_not_replace_its_correction`, which was an expected failure against a mock and now runs on a cluster.
+
+**Rerun.** Neither script shows it any more.

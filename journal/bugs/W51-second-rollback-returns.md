@@ -12,3 +12,5 @@ have reached from there.
 
 **Test.** `ReleasesTest.goingBackByNameLeavesNoWayToThePushThatItRejects`, which failed before. The end of
 `aRejectedPushReturnsOnlyByName` had expected the wrong answer, and now expects the older push.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

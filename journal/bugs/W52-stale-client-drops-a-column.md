@@ -15,3 +15,5 @@ version. A server takes the schema that the caller shows for a projection or a s
 **Options.** Waiting until the named schema is shown would never end for a value from a writer of an earlier release.
 
 **Test.** `UnshownSchemasTest`, both of whose cases failed before.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

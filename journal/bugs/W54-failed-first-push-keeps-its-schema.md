@@ -16,3 +16,5 @@ schema.
 **What remains.** A dataset that is streamed to shows its first schema at once, as a writer of an earlier release may be using it.
 
 **Test.** `PushSchemasTest.aFirstPushThatFailsLeavesNoColumnAndBindsNoLaterSchema`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

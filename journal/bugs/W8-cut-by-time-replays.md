@@ -27,3 +27,5 @@ A job whose clock is ahead of every log node's no longer has a second of grace.
 
 **Rerun of the first fix.** A copy of the script that takes the refusal passed at 0a32bc90, in one run. The refusal hides the
 script's put, so the copy is as strict only together with its variant `PUTS=1`.
+
+**Rerun.** A copy of its script that takes the refusal passes, also with puts alone.
