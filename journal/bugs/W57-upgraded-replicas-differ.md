@@ -22,3 +22,4 @@ unmarked sets keep the earlier rule, the highest schema's defaults, which that c
 for that long. A record that read with the newest defaults on 0.1.0 gets those that it began with.
 
 **Test.** `Format1UpgradeTest`. `MergedRowsTest.aStoreThatTheSecondReleaseCompactedHasTheSameDefaults` is expected to fail.
+Two of the first's four cases fail with the fix taken out. The tester's script no longer shows the bug.
