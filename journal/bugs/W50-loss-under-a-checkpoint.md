@@ -35,6 +35,4 @@ checkpoints that it gives up, and with a canary on trial over one, that has to e
 `ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`. The tester's second
 script, with the version beneath retired, doesn't show the bug.
 
-`ReleasesTest.anAcceptedLossGoesBackToTheVersionBeneathACheckpoint` and `anAcceptedLossLeavesNoCheckpointToRollBackTo`.
-
 **Rerun of the first fix.** The second form of the tester's script passed at 0a32bc90, in one run.

@@ -103,7 +103,7 @@ class SavingIT {
         Sample lowered = new Sample(cluster, Map.of("min.insync.replicas", "1"), 3, 4);
         Sample changed = new Sample(cluster, 3, 4);
         set(changed, "min.insync.replicas", "1");
-        List<Sample> samples = List.of(twoInEast, lowered);
+        List<Sample> samples = List.of(twoInEast, lowered, changed);
         cluster.signal("STOP", 4);
         try {
             List<CompletableFuture<Long>> appends = samples.stream()
@@ -111,11 +111,10 @@ class SavingIT {
                     .toList();
             cluster.awaitInSync(twoInEast.topic, 2);
             cluster.awaitInSync(lowered.topic, 1);
+            cluster.awaitInSync(changed.topic, 1);
             Thread.sleep(1_500);
             assertThat(appends).as("saved in east").noneMatch(append -> append.state() == Future.State.SUCCESS);
 
-            cluster.awaitInSync(changed.topic, 1);
-            Thread.sleep(500);
             set(changed, "min.insync.replicas", "3");
             Thread.sleep(500);
             assertThat(cluster.describe(changed.topic).getFirst().elr())
