@@ -28,4 +28,6 @@ The way out is a release that mends the bug.
 
 ## A log node died at the limit of mappings
 
-Fixed with what remained of [H8](H8-too-many-partitions.md).
+Fixed with what remained of [H8](H8-too-many-partitions.md). It was reproduced with descriptors, which share that budget: under
+`ulimit -n 2048`, one partition's growth ended its leader at about 1,865 segments, in two runs. With the fix, writes are refused at
+about 680, and the node lives.

@@ -1,6 +1,7 @@
 package dev.tarn.push;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Push;
@@ -53,10 +54,15 @@ public final class PushColumns {
         });
     }
 
-    /** The same for JSON, which declares no columns, and so shows what it lacks only once all rows are read. */
-    public void checkJson(List<String> inNoRow, boolean confirmed) {
+    /**
+     * The same for JSON, which declares no columns, and so shows what it lacks only once all rows are read.
+     *
+     * @param withinNulls the fields of records that were null in every row. They stay served, or not, as they were
+     */
+    public void checkJson(List<String> inNoRow, List<String> withinNulls, boolean confirmed) {
         lacked.addAll(inNoRow);
-        List<String> served = inNoRow.isEmpty() ? inNoRow : served(inNoRow, false);
+        lacked.addAll(Sets.difference(Set.copyOf(withinNulls), Set.copyOf(served(withinNulls, false))));
+        List<String> served = served(inNoRow, false);
         if (!served.isEmpty() && !confirmed) {
             throw refusal("Every row of JSON", served, List.of());
         }
@@ -82,8 +88,13 @@ public final class PushColumns {
     }
 
     private List<String> served(List<String> paths, boolean hasNewColumns) {
-        Optional<Manifest> current =
-                States.push(before, States.currentVersion(before).getPushId()).map(Push::getManifest);
+        if (paths.isEmpty()) {
+            return paths;
+        }
+        Optional<Manifest> current = States.push(
+                        before, States.currentVersion(before).getPushId())
+                .flatMap(push -> push.hasOver() ? States.push(before, push.getOver()) : Optional.of(push))
+                .map(Push::getManifest);
         // A first push serves what it likes. But a new column in place of a declared one is a misspelling.
         if (current.isEmpty() && !before.getStreamed() && !hasNewColumns) {
             return List.of();
@@ -91,7 +102,7 @@ public final class PushColumns {
         Set<String> unserved = new HashSet<>();
         // The first release's manifests list nothing.
         current.filter(manifest -> manifest.getSchemaId() > 0).ifPresent(manifest -> {
-            unserved.addAll(manifest.getLackedColumnsList());
+            manifest.getLackedColumnsList().forEach(path -> unserved.add(respell(known.newestValue(), path)));
             unserved.addAll(lacking(known.newestValue(), known.value(manifest.getSchemaId())));
         });
         return paths.stream().filter(path -> !isWithin(path, unserved)).toList();
@@ -106,6 +117,26 @@ public final class PushColumns {
 
     private List<String> added(Schema input) {
         return lacking(input, known.newestRow());
+    }
+
+    /** A path by the names that its fields have in a type, which may have renamed them. */
+    private static String respell(Schema declared, String path) {
+        Schema type = Types.nonNull(declared);
+        return switch (type.getType()) {
+            case ARRAY -> respell(type.getElementType(), path);
+            case MAP -> respell(type.getValueType(), path);
+            case RECORD -> {
+                // A name may have dots of its own.
+                int dot = Names.find(type, path) == null ? path.indexOf('.') : -1;
+                Schema.Field field = Names.find(type, dot < 0 ? path : path.substring(0, dot));
+                yield field == null
+                        ? path
+                        : dot < 0
+                                ? field.name()
+                                : field.name() + "." + respell(field.schema(), path.substring(dot + 1));
+            }
+            default -> path;
+        };
     }
 
     private static boolean isWithin(String path, Set<String> columns) {

@@ -63,6 +63,45 @@ class PushColumnsTest {
         assertThatThrownBy(() -> push(row("id", "n"), false)).hasMessageContaining("'m'");
     }
 
+    @Test
+    void aLackOutlastsACheckpoint() {
+        push(row("id", "n", "live"), false);
+        push(row("id", "n"), true);
+        dataset = dataset.toBuilder()
+                .addPushes(Push.newBuilder().setId(2).setOver(1))
+                .addVersions(Version.newBuilder().setPushId(2))
+                .build();
+        assertThatThrownBy(() -> push(row("id", "live"), false)).hasMessageContaining("column 'n'");
+        push(row("id", "n"), false);
+    }
+
+    @Test
+    void aLackOutlastsARename() {
+        push(withItems("a", "b"), false);
+        push(withItems("a"), true);
+        Schema renamed = AvroTypes.record(
+                "Row", List.of("id", "things"), List.of(LONG, Schema.createArray(record("Item", "a", "c"))));
+        renamed.getField("things").addAlias("items");
+        renamed.getField("things").schema().getElementType().getField("c").addAlias("b");
+        register(renamed);
+        pushJson(List.of("things.c"), List.of());
+    }
+
+    @Test
+    void aNightWithOnlyEmptyListsChangesNothingOfWhatIsServed() {
+        push(withItems("a", "b"), false);
+        push(withItems("a"), true);
+        pushJson(List.of(), List.of("items.a", "items.b"));
+        assertThatThrownBy(() -> pushJson(List.of("items.a"), List.of())).hasMessageContaining("'items.a'");
+        pushJson(List.of("items.b"), List.of());
+    }
+
+    private void pushJson(List<String> inNoRow, List<String> withinNulls) {
+        PushColumns columns = new PushColumns(dataset, dataset);
+        columns.checkJson(inNoRow, withinNulls, false);
+        serve(columns.describe(Manifest.getDefaultInstance()));
+    }
+
     private void push(Schema input, boolean confirmed) {
         Map<Schema, String> inputs = Map.of(input, "night");
         Dataset planned = new SchemaPlan(dataset, inputs).dataset();

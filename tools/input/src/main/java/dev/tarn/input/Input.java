@@ -121,6 +121,11 @@ public final class Input {
                 .toList();
     }
 
+    /** After {@link #read}: the paths of the fields of records that JSON had only as nulls or empty lists. */
+    public List<String> withinJsonNulls() {
+        return notInJson.withinNulls().toList();
+    }
+
     /**
      * The same input with what its text adds to the dataset's schema, if anything: new columns, and first types for
      * those that have had only nulls. Finding them takes a pass over the text, so ask only after a row was refused.

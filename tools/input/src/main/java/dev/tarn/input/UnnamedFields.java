@@ -66,6 +66,15 @@ final class UnnamedFields {
                         : Stream.of(field.getKey()));
     }
 
+    /** The fields of those records. */
+    Stream<String> withinNulls() {
+        if (!hadObject) {
+            return named ? open.keySet().stream() : Stream.empty();
+        }
+        return open.entrySet().stream()
+                .flatMap(field -> field.getValue().withinNulls().map(path -> field.getKey() + "." + path));
+    }
+
     private static boolean isContainer(Schema schema) {
         return schema.getType() == Schema.Type.ARRAY || schema.getType() == Schema.Type.MAP;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.records.Json;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,5 +43,12 @@ class UnnamedFieldsTest {
             unnamed.note(Json.parse(row.replace('\'', '"').getBytes(UTF_8)));
         }
         assertThat(String.join(" ", unnamed.paths().sorted().toList())).isEqualTo(paths);
+    }
+
+    @Test
+    void findsTheFieldsOfRecordsThatAreOnlyNull() {
+        UnnamedFields unnamed = new UnnamedFields(ROW);
+        unnamed.note(Json.parse("{\"path\":[]}".getBytes(UTF_8)));
+        assertThat(unnamed.withinNulls()).containsExactlyInAnyOrder("path.x", "path.y");
     }
 }

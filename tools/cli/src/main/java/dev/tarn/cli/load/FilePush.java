@@ -117,7 +117,7 @@ public final class FilePush {
         }
         List<TaskResult> results = write(input, files.bytes(), codec);
         files.requireUnchanged();
-        columns.checkJson(input.notInJson(), confirmed);
+        columns.checkJson(input.notInJson(), input.withinJsonNulls(), confirmed);
         job.checkKeyCount(results, options);
         schemas.register(admin, job);
         sealing = true;
