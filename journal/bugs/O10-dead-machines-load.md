@@ -24,3 +24,5 @@ falls to the two others of its slice: that is the price of a low fan-out, and ne
 
 **Test.** `PlannerTest.theLoadOfAMachineWithManyServersFallsToManyOthers`, which failed before.
 `slicesThatWereMadeInAnotherOrderStay` shows that the upgrade moves nothing.
+
+For what is left, `PlannerTest.soItDoesInSlicesOfAnEarlierRelease` is expected to fail.

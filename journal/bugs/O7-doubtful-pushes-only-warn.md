@@ -22,3 +22,5 @@ commit's list, a total in the names or the count of keys can tell, and those are
 
 **Test.** Three cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
 `PushAndWriteIT.aPushThatLacksAServedColumnOrAShardNeedsConfirming`, which had asserted the warning.
+
+For what is left, `UnfinishedFolderTest.refusesAFolderThatLacksItsLastPart` is expected to fail.

@@ -22,3 +22,5 @@ only the halted replica knows the ids that it has seen.
 `halted_replicas_cant_be_exported.py` no longer shows it.
 
 **Without the fix.** With no replica saying that it is from before a loss, that `ServerDiskIT` failed: no replica gave the partition.
+
+For what is left, `LaterWritesTest.appliesAWriteThatDependsOnEarlierOnes` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `BackupIT.aRestoredStreamStillGuardsAgainstAShortPush`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

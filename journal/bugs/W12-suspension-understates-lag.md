@@ -34,3 +34,6 @@ each time; that was not measured. Writes stay in a token for about 30 s, not 20.
 **Test.** `LargeTokenTest.aReplicaThatLacksWhatTheTokenLeavesOutNeverAnswersItWhateverLagItClaims`, whose case without lag
 was the expected failure; `HorizonTest`; and `ElapsedClockTest`, with stand-in clocks.
 Both scripts no longer show it.
+
+**Elsewhere.** `tarn export` measured its lag by the same clock. `ArchitectureTest` keeps that out; no export was run across a
+suspension.

@@ -12,3 +12,5 @@ apart, it counted.
 **Cost.** None.
 
 **Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -4,6 +4,7 @@ import static dev.tarn.records.Fixtures.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.ControlRecord;
@@ -53,6 +54,19 @@ class ReleasedKeysTest {
         fold(ControlFold.RAISE_FORMAT);
 
         assertThat(key("old", 60_000L)).isEqualTo("PT1M");
+    }
+
+    @Test
+    @KnownBug(value = "W40", failsWith = "the key under which 0.1.0 stored the row")
+    void itsRowsFromTheFirstReleaseAreStillFound() {
+        create("old", 1);
+        String stored = key("old", 60_000L);
+        fold(ControlFold.record(FOUND, 2));
+        fold(ControlFold.RAISE_FORMAT);
+
+        assertThat(key("old", 60_000L))
+                .as("the key under which 0.1.0 stored the row")
+                .isEqualTo(stored);
     }
 
     private void create(String name, long id) {

@@ -97,6 +97,17 @@ class ArchitectureTest {
                 .check(TARN);
     }
 
+    /** That clock leaves out a machine's suspension. */
+    @Test
+    void anExportsLagIsNotTakenFromTheMonotonicClock() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tarn.cli.export")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .check(TARN);
+    }
+
     @Test
     void protocolLogicHasNoClockThreadOrRandomnessOfItsOwn() {
         noClasses()

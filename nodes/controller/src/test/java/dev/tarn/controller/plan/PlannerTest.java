@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.protocol.Limits;
@@ -50,6 +51,25 @@ class PlannerTest {
         assertThat(region.spread(region.replicas())).isZero();
         assertZonesApart(region);
 
+        assertLoadSpreads(region);
+    }
+
+    @Test
+    @KnownBug(value = "O10", failsWith = "the partitions that two machines share")
+    void soItDoesInSlicesOfAnEarlierRelease() {
+        PlannedRegion region = new PlannedRegion(0, 3, 900);
+        for (int i = 0; i < 300; i++) {
+            // While each has a machine to itself, they are sliced in the order of their names, as they once all were.
+            String name = "m" + i / 10 + "-s" + i % 10;
+            region.hosts.put(name, new Host(name, name, "z" + i / 10 % 3, Host.Status.UP, false));
+        }
+        region.settle();
+        region.hosts.replaceAll((name, host) ->
+                new Host(name, name.substring(0, name.indexOf('-')), host.zone(), host.status(), false));
+        assertLoadSpreads(region.settle());
+    }
+
+    private static void assertLoadSpreads(PlannedRegion region) {
         Multiset<List<String>> shared = HashMultiset.create();
         for (Placement line : region.placements()) {
             List<String> machines = line.getReplicasList().stream()
@@ -59,6 +79,7 @@ class PlannerTest {
         }
         int onEach = 900 * 3 / 30;
         assertThat(shared.entrySet())
+                .as("the partitions that two machines share")
                 .filteredOn(pair ->
                         !pair.getElement().getFirst().equals(pair.getElement().getLast()))
                 .allMatch(pair -> pair.getCount() <= onEach / 2);

@@ -10,6 +10,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
+import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.LogFault;
@@ -83,8 +84,8 @@ public final class ExportCommand extends Subcommand {
     /** False if it must start over. */
     private boolean exportCurrent(TarnClient client, boolean lastTry) throws IOException {
         StateAge state = StateAge.ask(client.admin(), cluster());
-        long stateNanos =
-                System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
+        long stateNanos = ElapsedClock.nowNanos()
+                - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
         Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
         Version version = States.currentVersion(dataset);
         Exported age =
@@ -102,7 +103,7 @@ public final class ExportCommand extends Subcommand {
             boolean streamed =
                     client.admin().state().getDatasetsOrDefault(name, dataset).getStreamed();
             long rows = out.finish(Math.max(version.getAsOfMs(), streamed ? System.currentTimeMillis() : 0));
-            long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stateNanos);
+            long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(ElapsedClock.nowNanos() - stateNanos);
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;
         }
@@ -155,7 +156,7 @@ public final class ExportCommand extends Subcommand {
 
     /** Null if the log doesn't say. */
     private ServerScan.@Nullable StreamEnds streamEnds(Dataset dataset) {
-        long askedNanos = System.nanoTime();
+        long askedNanos = ElapsedClock.nowNanos();
         try (LogAdmin log = new KafkaLogAdmin(cluster())) {
             if (dataset.getLogFault().getKind() == LogFault.Kind.STREAM_LOST) {
                 throw new TarnException(ErrorCode.CORRUPT, dataset.getLogFault().getMessage());

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.PartitionScan;
 import dev.tarn.client.TarnClient;
+import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.RowPage;
@@ -82,7 +83,8 @@ public final class ServerScan {
     /** No saved write that is older than this is missing. */
     public long lagMs() {
         return Math.min(
-                GetReply.UNKNOWN_LAG_MS, 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - freshAsOfNanos.get()));
+                GetReply.UNKNOWN_LAG_MS,
+                1 + TimeUnit.NANOSECONDS.toMillis(ElapsedClock.nowNanos() - freshAsOfNanos.get()));
     }
 
     /** Whether it is proven to have every write that was saved before it began. */
@@ -168,7 +170,7 @@ public final class ServerScan {
     /** Returns the time before which the furthest replica has every saved write. */
     private long awaitProof(PartitionScan scan) {
         while (true) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = ElapsedClock.nowNanos();
             long provenNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(scan.leastLagMs());
             if (ends == null
                     || provenNanos - ends.askedNanos() >= 0
@@ -261,7 +263,7 @@ public final class ServerScan {
 
         @Override
         public void startOver() {
-            askedNanos = System.nanoTime();
+            askedNanos = ElapsedClock.nowNanos();
             write(null, StandardOpenOption.TRUNCATE_EXISTING);
         }
 

@@ -3,6 +3,7 @@ package dev.tarn.cli.export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
@@ -22,6 +23,27 @@ class LaterWritesTest {
 
     private static StreamRecord.Builder put(String key) {
         return StreamRecord.newBuilder().setFormat(1).setKey(bytes(key)).setPut(bytes("row"));
+    }
+
+    @Test
+    @KnownBug(value = "S14", failsWith = "the keys that the export can't work out")
+    void appliesAWriteThatDependsOnEarlierOnes() {
+        try (ThreadLoop loop = new ThreadLoop("log")) {
+            MemoryLog memory = new MemoryLog(loop);
+            MemoryConnection log = memory.connect();
+            log.create(STREAM, 1).join();
+            log.append(STREAM, 0, put("lost").build().toByteArray()).join();
+            int epoch = log.open(STREAM, 0, 0, -1).next().join().getFirst().epoch();
+            memory.truncate(STREAM, 0, 0);
+            log.append(STREAM, 0, put("k").setFormat(2).setId("first").build().toByteArray())
+                    .join();
+
+            Dataset dataset = Dataset.newBuilder().setId(7).addTrim(0).build();
+            RowPage held = RowPage.newBuilder().setPosition(1).setEpoch(epoch).build();
+            assertThat(LaterWrites.read(log, dataset, 0, held, 1).unapplied)
+                    .as("the keys that the export can't work out")
+                    .isEmpty();
+        }
     }
 
     @Test
