@@ -20,6 +20,9 @@ or a put replaces it. A backup keeps it too.
 - Forgetting a delete after one more push would only move the bug to that push.
 - If the pusher fetched the deletes itself, it would need the right to read.
 
+**Wrong guess.** The pusher first waited for the replicas on threads of its own, and `ArchitectureTest` got an exception for that. But
+the simulation pushes an ordered dataset, and those threads broke its scheduler. It now uses futures alone, and the exception is gone.
+
 **Cost.** Such a push reads the streamed keys and the earlier deletes once more, and fails if no replica of a partition answers for
 2 minutes. A deleted key stays on the disks, in about 80 bytes more than its own size, as it did under a checkpoint.
 

@@ -16,8 +16,11 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +70,45 @@ public final class PartitionScan {
         return this;
     }
 
-    /** Has the replica give its ordered deletes to a push that is being written, and no rows to the caller. */
-    public PartitionScan carryingDeletesTo(long pushId) {
+    /**
+     * Has a replica give its ordered deletes to a push that is being written, and completes with the last page. Unlike
+     * the rest, it doesn't block.
+     */
+    public CompletableFuture<RowPage> carryDeletesTo(long pushId, String region, long minPosition) {
         probe = probe.toBuilder().setDeletesTo(pushId).build();
-        return this;
+        return surveyAsync().thenCompose(sources -> {
+            long target = rank(sources, region, minPosition);
+            return lastPageOfAny(sources.iterator(), target);
+        });
+    }
+
+    private CompletableFuture<RowPage> lastPageOfAny(Iterator<Source> sources, long minPosition) {
+        if (!sources.hasNext()) {
+            return CompletableFuture.failedFuture(noReplica());
+        }
+        return lastPage(sources.next().server(), firstCall(minPosition)).exceptionallyCompose(thrown -> {
+            failure = TarnException.from(thrown);
+            return lastPageOfAny(sources, minPosition);
+        });
+    }
+
+    private CompletableFuture<RowPage> lastPage(Server server, ScanRows.Builder call) {
+        CompletableFuture<RowPage> last = new CompletableFuture<>();
+        follow(server, call, last);
+        return last;
+    }
+
+    /** A chain of composed futures would grow with the pages. */
+    private void follow(Server server, ScanRows.Builder call, CompletableFuture<RowPage> last) {
+        ask(server, call.build(), PAGE_TIMEOUT_MS).whenComplete((page, thrown) -> {
+            if (thrown != null) {
+                last.completeExceptionally(thrown);
+            } else if (page.getLast()) {
+                last.complete(page);
+            } else {
+                follow(server, call.setPage(call.getPage() + 1), last);
+            }
+        });
     }
 
     /** The next {@link #run} will lack no write that was saved longer than this before this call. */
@@ -91,6 +129,18 @@ public final class PartitionScan {
     public void run(String region, long minPosition, Pages pages) {
         List<Source> sources = surveyed != null ? surveyed : survey();
         surveyed = null;
+        long target = rank(sources, region, minPosition);
+        for (Source source : sources) {
+            pages.startOver();
+            if (readAll(source.server(), target, pages)) {
+                return;
+            }
+        }
+        throw noReplica();
+    }
+
+    /** Leaves the sources to try, the best first, and returns the position that one must reach. */
+    private static long rank(List<Source> sources, String region, long minPosition) {
         // Those may hold the only copy of saved writes, and the log's offsets count another history.
         boolean beforeLoss =
                 sources.stream().anyMatch(source -> source.standing().getBeforeLoss());
@@ -101,13 +151,7 @@ public final class PartitionScan {
         sources.sort(Comparator.comparing((Source source) -> source.standing().getPosition() < target
                         && source.standing().getLagMs() > KEEPING_UP_MS)
                 .thenComparing(source -> !source.server().getRegion().equals(region)));
-        for (Source source : sources) {
-            pages.startOver();
-            if (readAll(source.server(), target, pages)) {
-                return;
-            }
-        }
-        throw noReplica();
+        return target;
     }
 
     /** What one key reads as, and what lies beneath its streamed writes, from the region's replica that is furthest. */
@@ -142,22 +186,30 @@ public final class PartitionScan {
     }
 
     private List<Source> survey() {
+        return await(surveyAsync());
+    }
+
+    private CompletableFuture<List<Source>> surveyAsync() {
         List<CompletableFuture<RowPage>> answers = replicas.stream()
                 .map(server -> ask(server, probe, PROBE_TIMEOUT_MS))
                 .toList();
-        List<Source> sources = new ArrayList<>();
-        for (int i = 0; i < replicas.size(); i++) {
-            try {
-                sources.add(new Source(replicas.get(i), await(answers.get(i))));
-            } catch (TarnException e) {
-                failure = failure.code() == ErrorCode.FORBIDDEN ? failure : e;
-            }
-        }
-        return sources;
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .handle((none, anyFailure) -> {
+                    List<Source> sources = new ArrayList<>();
+                    for (int i = 0; i < replicas.size(); i++) {
+                        try {
+                            sources.add(
+                                    new Source(replicas.get(i), answers.get(i).join()));
+                        } catch (CompletionException | CancellationException e) {
+                            failure = failure.code() == ErrorCode.FORBIDDEN ? failure : TarnException.from(e);
+                        }
+                    }
+                    return sources;
+                });
     }
 
     private boolean readAll(Server server, long minPosition, Pages pages) {
-        ScanRows.Builder call = probe.toBuilder().setScanId(ids.getAsLong()).setMinPosition(minPosition);
+        ScanRows.Builder call = firstCall(minPosition);
         RowPage page;
         do {
             try {
@@ -170,6 +222,10 @@ public final class PartitionScan {
             call.setPage(call.getPage() + 1);
         } while (!page.getLast());
         return true;
+    }
+
+    private ScanRows.Builder firstCall(long minPosition) {
+        return probe.toBuilder().setScanId(ids.getAsLong()).setMinPosition(minPosition);
     }
 
     private CompletableFuture<RowPage> ask(Server server, ScanRows call, long timeoutMs) {

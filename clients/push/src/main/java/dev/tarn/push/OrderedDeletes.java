@@ -1,7 +1,5 @@
 package dev.tarn.push;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tarn.client.PartitionScan;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.PartitionManifest;
@@ -13,11 +11,10 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.BlockTotals;
 import dev.tarn.protocol.control.States;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /** Has a replica of each partition add the served version's ordered deletes to a push, whose own tasks have ended. */
 final class OrderedDeletes {
@@ -44,22 +41,17 @@ final class OrderedDeletes {
         }
         OrderedDeletes deletes = new OrderedDeletes(
                 client, dataset, States.push(dataset, seal.getPushId()).orElseThrow());
-        ExecutorService threads = Executors.newFixedThreadPool(PARTITIONS_AT_ONCE);
-        CompletableFuture<SealPush> result = new CompletableFuture<>();
-        List<CompletableFuture<RowPage>> parts = IntStream.range(
-                        0, dataset.getSpec().getPartitions())
-                .mapToObj(partition -> CompletableFuture.supplyAsync(() -> deletes.carry(partition, result), threads))
-                .toList();
-        threads.shutdown();
-        parts.forEach(part -> part.whenComplete((page, failure) -> {
-            if (failure != null) {
-                result.completeExceptionally(failure);
-            }
-        }));
-        CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> result.complete(
-                        with(seal, parts.stream().map(CompletableFuture::join).toList())));
-        return result;
+        List<CompletableFuture<RowPage>> parts = new ArrayList<>();
+        for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
+            int partition = i;
+            CompletableFuture<?> turn = i < PARTITIONS_AT_ONCE
+                    ? CompletableFuture.completedFuture(true)
+                    : parts.get(i - PARTITIONS_AT_ONCE);
+            parts.add(turn.thenCompose(unused -> deletes.carry(partition, 1)));
+        }
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused ->
+                        with(seal, parts.stream().map(CompletableFuture::join).toList()));
     }
 
     private static SealPush with(SealPush seal, List<RowPage> parts) {
@@ -84,49 +76,40 @@ final class OrderedDeletes {
         return whole.build();
     }
 
-    /** Returns the scan's last page. It gives up once another partition has failed the result. */
-    private RowPage carry(int partition, CompletableFuture<?> result) {
-        for (int round = 1; !result.isDone(); round++) {
-            Dataset now = States.requireDataset(
-                    client.admin().state(), dataset.getSpec().getName(), dataset.getId());
-            LastPage last = new LastPage();
-            try {
-                client.admin()
-                        .scan(now, partition)
-                        .carryingDeletesTo(push.getId())
-                        .run(client.region(), push.getCut(partition), last);
-                if (last.page.getBeforeLoss()) {
-                    throw new TarnException(
-                            ErrorCode.CONFLICT, "The dataset's log has lost records. See `tarn status`");
-                }
-                return last.page;
-            } catch (TarnException e) {
-                if (round == ROUNDS
-                        || e.code() == ErrorCode.FORBIDDEN
-                        || e.code() == ErrorCode.CONFLICT
-                        || States.push(now, push.getId())
-                                .filter(States::running)
-                                .isEmpty()) {
-                    throw new TarnException(
-                            e.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : e.code(),
-                            "The push can't take over the dataset's ordered deletes. " + e.getMessage(),
-                            e);
-                }
-                Uninterruptibles.sleepUninterruptibly(PAUSE);
-            }
-        }
-        throw new TarnException(ErrorCode.UNAVAILABLE, "Another partition has failed");
+    /** Completes with the scan's last page. */
+    private CompletableFuture<RowPage> carry(int partition, int round) {
+        Dataset now =
+                States.requireDataset(client.admin().state(), dataset.getSpec().getName(), dataset.getId());
+        return client.admin()
+                .scan(now, partition)
+                .carryDeletesTo(push.getId(), client.region(), push.getCut(partition))
+                .handle((page, thrown) -> {
+                    if (thrown == null && !page.getBeforeLoss()) {
+                        return CompletableFuture.completedFuture(page);
+                    }
+                    TarnException cause = thrown == null
+                            ? new TarnException(
+                                    ErrorCode.CONFLICT, "The dataset's log has lost records. See `tarn status`")
+                            : TarnException.from(thrown);
+                    requireAnotherRound(cause, now, round);
+                    // A wait that nothing ends is the pause, so this needs no clock of its own.
+                    return client.admin()
+                            .awaitState(state -> false, PAUSE)
+                            .handle((state, timeout) -> round + 1)
+                            .thenCompose(next -> carry(partition, next));
+                })
+                .thenCompose(Function.identity());
     }
 
-    private static final class LastPage implements PartitionScan.Pages {
-        RowPage page = RowPage.getDefaultInstance();
-
-        @Override
-        public void startOver() {}
-
-        @Override
-        public void add(RowPage next) {
-            page = next;
+    private void requireAnotherRound(TarnException cause, Dataset now, int round) {
+        if (round == ROUNDS
+                || cause.code() == ErrorCode.FORBIDDEN
+                || cause.code() == ErrorCode.CONFLICT
+                || States.push(now, push.getId()).filter(States::running).isEmpty()) {
+            throw new TarnException(
+                    cause.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : cause.code(),
+                    "The push can't take over the dataset's ordered deletes. " + cause.getMessage(),
+                    cause);
         }
     }
 }
