@@ -27,7 +27,8 @@ public final class BlockBuilder {
     public void add(byte[] key, byte[] value) {
         int entrySize = EntryLayout.BASE.sizeOf(key.length, value.length);
         if (size + entrySize > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + entrySize, Math.min(bytes.length * 2, TARGET_BYTES)));
+            int doubled = bytes.length < TARGET_BYTES ? Math.min(bytes.length * 2, TARGET_BYTES) : bytes.length * 2;
+            bytes = Arrays.copyOf(bytes, Math.max(size + entrySize, doubled));
         }
         EntryLayout.BASE.write(bytes, size, key, value);
         checksum += BlockTotals.term(bytes, size, entrySize);
