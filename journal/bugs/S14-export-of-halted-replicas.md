@@ -8,19 +8,22 @@ halted replica reaches. With fewer writes it worked, and understated its lag.
 **Cause.** It compared offsets of two histories.
 
 **Fix.** A replica says when it holds the stream from before a loss. The export takes the furthest of those, whatever the log's
-end, and gives that replica's own lag. It then reads what the log has saved since, which is of a later epoch than the replica's
-last record, and lays those puts and deletes on top.
+end, and gives that replica's own lag. It reads what the log has saved since, which is of a later epoch than the replica's last
+record, and sends that with the scan. The replica folds those records over its snapshot, in memory, by the code that applies
+any write. So a retry of a lost write counts once: only that replica knows the ids that it has seen. Its files don't change.
 
-A later `set`, addition or append, or a write with an id, an order or a time to live, depends on what came before. Applying it in
-the command would be a second copy of the servers' rules. The export names those keys, and exits with 1. The writes are safe in
-the log. Even the servers' own code could not apply them in the command: such a write is often the retry of a lost one, and
-only the halted replica knows the ids that it has seen.
+The records go in one request. Past 63 MiB in a partition, or if the log can't be read, the export names the partition as it
+was before the loss.
+
+**Options.** The second fix laid later puts and deletes on top in the command, and named the keys of all other writes, exiting
+with 1. Applying those there would have been a second copy of the servers' rules, without the ids. Appending the records to a
+`.backup` would have helped no other format. A scratch copy of the replica's stream would have reused more code, at the price of a
+second stream on its disk.
 
 **Wrong guess.** The first fix left all later writes out, with a note. Writing that export back would have undone them.
 
-**Test.** `LaterWritesTest`, and `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.
+**Test.** `RestoredRowsTest.aHaltedReplicasBackupHasTheLaterWritesAsIfItHadTakenThem`, which also asserts that a scan without the
+records differs, `LaterWritesTest`, and `ServerDiskIT.aHaltFromAnEarlierRunStopsWritesUntilTheLossIsAccepted`.
 `halted_replicas_cant_be_exported.py` no longer shows it.
 
 **Without the fix.** With no replica saying that it is from before a loss, that `ServerDiskIT` failed: no replica gave the partition.
-
-For what is left, `LaterWritesTest.appliesAWriteThatDependsOnEarlierOnes` is expected to fail.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.Reply;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
@@ -40,6 +41,11 @@ public final class PartitionScan {
         void startOver();
 
         void add(RowPage page);
+
+        /** What the log has saved since the loss over which this replica has halted, for the pages to show as well. */
+        default List<LaterRecord> since(RowPage standing) {
+            return List.of();
+        }
     }
 
     private record Source(Server server, RowPage standing) {}
@@ -132,7 +138,7 @@ public final class PartitionScan {
         long target = rank(sources, region, minPosition);
         for (Source source : sources) {
             pages.startOver();
-            if (readAll(source.server(), target, pages)) {
+            if (readAll(source, target, pages)) {
                 return;
             }
         }
@@ -208,18 +214,21 @@ public final class PartitionScan {
                 });
     }
 
-    private boolean readAll(Server server, long minPosition, Pages pages) {
+    private boolean readAll(Source source, long minPosition, Pages pages) {
         ScanRows.Builder call = firstCall(minPosition);
+        if (source.standing().getBeforeLoss()) {
+            call.addAllLater(pages.since(source.standing()));
+        }
         RowPage page;
         do {
             try {
-                page = await(ask(server, call.build(), PAGE_TIMEOUT_MS));
+                page = await(ask(source.server(), call.build(), PAGE_TIMEOUT_MS));
             } catch (TarnException e) {
                 failure = e;
                 return false;
             }
             pages.add(page);
-            call.setPage(call.getPage() + 1);
+            call.clearLater().setPage(call.getPage() + 1);
         } while (!page.getLast());
         return true;
     }

@@ -1,7 +1,10 @@
 package dev.tarn.server.delta;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
@@ -46,7 +49,13 @@ final class DeltaDraft {
      *
      * @param inlineBytes a larger part lies apart from its delta
      */
-    record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {}
+    record Rules(DatasetCodec codec, @Nullable OrderColumn order, int inlineBytes) {
+        static Rules of(Dataset dataset, int inlineBytes) {
+            DatasetCodec codec = DatasetCodec.of(dataset);
+            String orderBy = dataset.getSpec().getOrderBy();
+            return new Rules(codec, orderBy.isEmpty() ? null : codec.orderColumn(orderBy), inlineBytes);
+        }
+    }
 
     DeltaDraft(Layers layers, Rules rules) {
         this.layers = layers;
@@ -84,11 +93,7 @@ final class DeltaDraft {
         long lastPut = layers.stream().offsetOf(entry.key());
         DeltaBuilder delta = changed.get(key);
         if (lastPut < entry.offset() && (delta == null || delta.offset() < lastPut)) {
-            delta = new DeltaBuilder(
-                    before(entry.key()),
-                    () -> reader.isPushed(key.toByteArray()),
-                    Suppliers.memoize(() -> pushedOrder(key.toByteArray())),
-                    (put, before) -> losesTie(key.toByteArray(), put, before));
+            delta = builder(key, before(entry.key()));
         }
         // The stream store may be ahead of this write.
         long latest = Math.max(lastPut, delta == null ? -1 : delta.offset());
@@ -99,6 +104,31 @@ final class DeltaDraft {
             changed.put(key, delta);
             bytes += entry.value().length;
         }
+    }
+
+    /** Takes a put or a delete that the stream store doesn't hold. */
+    void replace(StreamEntry entry) {
+        ByteString key = ByteString.copyFrom(entry.key());
+        changed.put(key, builder(key, StoredWrites.delta(entry)));
+    }
+
+    /** In place of {@link #writeTo}: each key's delta, with its new parts inline. */
+    Map<ByteString, StreamEntry> entries() {
+        return ImmutableMap.copyOf(Maps.transformEntries(
+                changed,
+                (key, delta) -> new StreamEntry(
+                        key.toByteArray(),
+                        delta.offset(),
+                        Kind.DELTA,
+                        delta.build().toByteArray())));
+    }
+
+    private DeltaBuilder builder(ByteString key, Delta start) {
+        return new DeltaBuilder(
+                start,
+                () -> reader.isPushed(key.toByteArray()),
+                Suppliers.memoize(() -> pushedOrder(key.toByteArray())),
+                (put, before) -> losesTie(key.toByteArray(), put, before));
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -1,7 +1,6 @@
 package dev.tarn.server.delta;
 
 import dev.tarn.proto.Dataset;
-import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.FeedChunk;
@@ -84,7 +83,9 @@ public final class DeltaStore implements AutoCloseable {
                     write(draft, entry.offset());
                     draft = null;
                 }
-                draft = draft == null ? new DeltaDraft(layers, rules(dataset)) : draft;
+                draft = draft == null
+                        ? new DeltaDraft(layers, DeltaDraft.Rules.of(dataset, inlineBytes(sizes)))
+                        : draft;
                 draft.add(entry);
             }
         }
@@ -102,12 +103,6 @@ public final class DeltaStore implements AutoCloseable {
             store.apply(chunk.finishDerived(to, completeAt));
         }
         position = to;
-    }
-
-    private DeltaDraft.Rules rules(Dataset dataset) {
-        DatasetCodec codec = DatasetCodec.of(dataset);
-        String orderBy = dataset.getSpec().getOrderBy();
-        return new DeltaDraft.Rules(codec, orderBy.isEmpty() ? null : codec.orderColumn(orderBy), inlineBytes(sizes));
     }
 
     static int inlineBytes(Sizes sizes) {

@@ -1,5 +1,9 @@
 package dev.tarn.server.delta;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -7,11 +11,13 @@ import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Base;
 import dev.tarn.store.BaseScan;
+import dev.tarn.store.FeedChunk;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,7 @@ public final class RowCursor implements AutoCloseable {
     private final RowReader reader;
     private final StreamedKeys streamed;
     private final Queue<StreamEntry> next = new ArrayDeque<>();
+    private Map<ByteString, StreamEntry> later = Map.of();
     private @Nullable BaseScan pushed;
     private long unfinished;
     private long orderedDeletes;
@@ -66,6 +73,20 @@ public final class RowCursor implements AutoCloseable {
         streamed = new StreamedKeys(snapshot, STEP_BYTES);
         Base base = live.beneath().base();
         pushed = base == null ? null : new BaseScan(base);
+    }
+
+    /** Before the first row: has it show the writes of a chunk that would continue the snapshot, and is stored nowhere. */
+    public void continueWith(FeedChunk chunk, Dataset dataset) {
+        DeltaDraft draft = new DeltaDraft(snapshot, DeltaDraft.Rules.of(dataset, Integer.MAX_VALUE));
+        for (StreamEntry entry : chunk.entries()) {
+            if (StoredWrites.FOLDED.contains(entry.kind())) {
+                draft.add(entry);
+            } else if (entry.kind() != Kind.ID) {
+                draft.replace(entry);
+            }
+        }
+        later = draft.entries();
+        next.addAll(later.values());
     }
 
     public long position() {
@@ -121,7 +142,7 @@ public final class RowCursor implements AutoCloseable {
     }
 
     private boolean fetch() {
-        return streamed.step(next::add) || (pushed != null && pushed.step(STEP_BYTES, this::addPushed));
+        return streamed.step(this::add) || (pushed != null && pushed.step(STEP_BYTES, this::addPushed));
     }
 
     private void addPushed(byte[] key, byte[] stored) {
@@ -130,6 +151,12 @@ public final class RowCursor implements AutoCloseable {
         if (!streamed.isStreamed(entry.key())
                 && !reader.isInCheckpoint(entry.key())
                 && !(carried && reader.inBase(entry.key()) != null)) {
+            add(entry);
+        }
+    }
+
+    private void add(StreamEntry entry) {
+        if (!later.containsKey(unsafeWrap(entry.key()))) {
             next.add(entry);
         }
     }

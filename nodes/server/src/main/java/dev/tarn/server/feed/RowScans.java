@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
@@ -19,6 +20,7 @@ import dev.tarn.server.work.Budget;
 import dev.tarn.server.work.Resources;
 import dev.tarn.store.StreamState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -100,13 +102,18 @@ final class RowScans {
 
     /** The caller must close it. */
     static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number) {
+        return snapshot(replica, number, List.of());
+    }
+
+    private static CompletableFuture<RowCursor> snapshot(HostedReplica replica, long number, List<LaterRecord> later) {
         HeldVersion version = requireWhole(replica, number);
         StreamWriter writer = replica.writer();
+        RecordScreen screen = replica.screen();
         return replica.jobs()
                 .use(
                         replica.activity(),
                         replica.host().resources().bulk().work(),
-                        () -> writer.snapshot(version.layers()));
+                        () -> writer.snapshot(version.layers(), later, screen));
     }
 
     private static RowPage.Builder standing(HostedReplica replica) {
@@ -163,7 +170,8 @@ final class RowScans {
                             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
                         }
                         begun = standing(replica).build();
-                        return snapshot(replica, call.getVersion()).thenApply(snapshot -> {
+                        List<LaterRecord> later = begun.getBeforeLoss() ? call.getLaterList() : List.of();
+                        return snapshot(replica, call.getVersion(), later).thenApply(snapshot -> {
                             filler = filler(call, snapshot);
                             rows = snapshot;
                             return snapshot;

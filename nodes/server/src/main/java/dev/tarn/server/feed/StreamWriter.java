@@ -3,6 +3,7 @@ package dev.tarn.server.feed;
 import com.google.protobuf.ByteString;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.AppendWindows;
 import dev.tarn.protocol.TarnException;
@@ -132,6 +133,28 @@ final class StreamWriter {
     synchronized RowCursor snapshot(Layers version) {
         show();
         return new RowCursor(version, DatasetCodec.of(dataset.get()));
+    }
+
+    /** The same as they would be if these records came next. Nothing is stored. */
+    synchronized RowCursor snapshot(Layers version, List<LaterRecord> later, RecordScreen screen) {
+        RowCursor rows = snapshot(version);
+        try {
+            Draft draft = new Draft(new WriteEncoder(screen.dataset()), 0);
+            long offset = rows.position();
+            for (LaterRecord record : later) {
+                LogRecord logged = new LogRecord(
+                        offset++,
+                        record.getEpoch(),
+                        record.getAppendTimeMs(),
+                        record.getValue().toByteArray());
+                draft.add(check(logged, screen, true, new ArrayList<>()).orElseThrow(), logged);
+            }
+            draft.finish().ifPresent(chunk -> rows.continueWith(chunk, screen.dataset()));
+            return rows;
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
     }
 
     /** The same for a checkpoint of that version. */
@@ -270,12 +293,16 @@ final class StreamWriter {
                     : !RecentIds.isInWindow(earlier.offset(), earlier.appendTimeMs(), clock);
         }
 
+        Optional<FeedChunk> finish() {
+            return Optional.ofNullable(last).map(end -> chunk.finish(end.offset() + 1, end.epoch(), clock));
+        }
+
         void apply() {
-            if (last != null) {
-                StreamWriter.this.apply(chunk.finish(last.offset() + 1, last.epoch(), clock));
+            finish().ifPresent(whole -> {
+                StreamWriter.this.apply(whole);
                 lastRun = run;
-                runEnd = last.offset() + 1;
-            }
+                runEnd = whole.to();
+            });
         }
     }
 }

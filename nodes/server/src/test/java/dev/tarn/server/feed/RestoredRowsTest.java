@@ -1,5 +1,7 @@
 package dev.tarn.server.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,9 +14,11 @@ import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
 import dev.tarn.server.delta.KeptKeys;
 import dev.tarn.server.delta.Layers;
@@ -98,6 +102,48 @@ class RestoredRowsTest {
                     restored = copy.serve(copy.checkpoint(restored, copy.position()));
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aHaltedReplicasBackupHasTheLaterWritesAsIfItHadTakenThem(boolean expiring, boolean ordered) {
+        spec.setTtlMs(expiring ? TTL_MS : 0).setOrderBy(ordered ? "t" : "");
+        Random random = new Random(1);
+        BareReplica halted = replica();
+        BareReplica running = replica();
+        Map<String, Map<String, ?>> pushed = Map.of("k0", Map.of("needed", 1), "k1", Map.of("needed", 2));
+        Layers held = halted.serve(halted.push(pushed));
+        Layers expected = running.serve(running.push(pushed));
+        IntStream.range(0, 10).forEach(_ -> step(random, halted, running));
+        StreamRecord.Builder lost = halted.under(1).add("k0", Map.of("n", 1)).setId("retried");
+        List.of(halted, running).forEach(replica -> replica.write(lost));
+        List<KeptKey> before = backUp(halted, held);
+        List<StreamRecord.Builder> later = Stream.concat(
+                        Stream.of(lost),
+                        Stream.generate(() -> anyWrite(random, halted)).limit(150))
+                .map(write -> write.setExpiry(ExpiryLimit.getDefaultInstance()))
+                .toList();
+        running.write(later);
+
+        List<LaterRecord> records = later.stream()
+                .map(write -> LaterRecord.newBuilder()
+                        .setValue(write.build().toByteString())
+                        .setAppendTimeMs(running.nowMs)
+                        .build())
+                .toList();
+        BareReplica copy = replica();
+        copy.nowMs = running.nowMs;
+        RecordScreen screen = new RecordScreen(dataset(), 0);
+        Layers restored = copy.serve(restore(keptKeys(halted.writer.snapshot(held, records, screen)), copy));
+
+        assertThat(rows(halted.writer.snapshot(held, records, screen)))
+                .isEqualTo(rows(running.writer.snapshot(expected)))
+                .isNotEqualTo(rows(halted.writer.snapshot(held)));
+        assertThat(backUp(halted, held)).isEqualTo(before);
+        for (int step = 0; step < 8; step++) {
+            assertThat(rows(copy.writer.snapshot(restored))).isEqualTo(rows(running.writer.snapshot(expected)));
+            step(random, running, copy);
         }
     }
 
@@ -206,8 +252,25 @@ class RestoredRowsTest {
     }
 
     private static List<KeptKey> backUp(BareReplica replica, Layers version) {
+        return keptKeys(replica.writer.snapshot(version));
+    }
+
+    private Map<String, String> rows(RowCursor rows) {
+        try (rows) {
+            return Stream.generate(rows::next)
+                    .takeWhile(Objects::nonNull)
+                    .collect(toMap(
+                            row -> new String(row.key(), UTF_8),
+                            row -> DatasetCodec.of(dataset())
+                                    .values()
+                                    .toRecord(rows.value(row))
+                                    .toString()));
+        }
+    }
+
+    private static List<KeptKey> keptKeys(RowCursor rows) {
         List<KeptKey> all = new ArrayList<>();
-        try (RowCursor rows = replica.writer.snapshot(version)) {
+        try (rows) {
             KeptKeys keys = rows.keptKeys();
             for (KeptKey key = keys.next(); key != null; key = keys.next()) {
                 all.add(key);

@@ -128,11 +128,6 @@ public final class ExportCommand extends Subcommand {
             note("Partitions " + scan.partitionsBeforeLoss() + " are as they were before the log lost records. Writes"
                     + " that were saved since are in the log alone, and are read once the loss is accepted.");
         }
-        if (!scan.keysBehind().isEmpty()) {
-            note("These keys lack writes that were saved after the log lost records, and are read once the loss is"
-                    + " accepted: " + scan.keysBehind());
-            markFailed();
-        }
         if (!scan.oversizedKeys().isEmpty()) {
             note("These keys are left out, since their rows are too large to be read, or to be loaded again: "
                     + scan.oversizedKeys());

@@ -4,12 +4,12 @@ import static dev.tarn.client.TarnClient.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import dev.tarn.client.PartitionScan;
 import dev.tarn.client.TarnClient;
 import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.KeptKey;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -61,7 +61,6 @@ public final class ServerScan {
     private final BackupGaps gaps;
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
-    private final List<JsonNode> keysBehind = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
 
     /** Without the stream's ends, it takes the furthest that any replica has got. */
@@ -102,11 +101,6 @@ public final class ServerScan {
         return oversizedKeys;
     }
 
-    /** Those whose rows came from a halted replica, and lack a write that the log has saved since. */
-    List<JsonNode> keysBehind() {
-        return keysBehind;
-    }
-
     /** Those that came from halted replicas, and for which the log didn't tell what it has saved since. */
     public Set<Integer> partitionsBeforeLoss() {
         return partitionsBeforeLoss;
@@ -115,14 +109,10 @@ public final class ServerScan {
     /** Returns the time before which no saved write is missing. */
     private long export(int partition) {
         try {
-            Spool spool = new Spool(out.newTemporary(), out.isBackup());
+            Spool spool = new Spool(out.newTemporary(), partition);
             try {
                 long provenNanos = fetch(partition, spool);
-                LaterWrites later = spool.last.getBeforeLoss() ? laterWrites(partition, spool.last) : new LaterWrites();
-                copy(spool.file, later.replaced);
-                DatasetCodec codec = DatasetCodec.of(dataset);
-                later.rows.forEach((key, value) -> add(codec, key.toByteArray(), value));
-                later.unapplied.forEach(key -> keysBehind.add(codec.keys().toJson(key.toByteArray())));
+                copy(spool.file);
                 return spool.last.getBeforeLoss() ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, provenNanos);
             } finally {
                 Files.delete(spool.file);
@@ -133,17 +123,17 @@ public final class ServerScan {
     }
 
     /** The halted replica may have the only copy, so its rows are saved even if the log can't be read. */
-    private LaterWrites laterWrites(int partition, RowPage held) {
+    private List<LaterRecord> laterWrites(int partition, RowPage held) {
         if (ends != null) {
             try {
                 return LaterWrites.read(
                         client.log(), dataset, partition, held, ends.offsets().get(partition));
             } catch (TarnException e) {
-                LOG.warn("Can't read partition {} of the log: {}", partition, e.getMessage());
+                LOG.warn("Can't take partition {} of the log: {}", partition, e.getMessage());
             }
         }
         partitionsBeforeLoss.add(partition);
-        return new LaterWrites();
+        return List.of();
     }
 
     private long fetch(int partition, Spool spool) {
@@ -211,19 +201,16 @@ public final class ServerScan {
         out.add(key);
     }
 
-    private void copy(Path spool, Set<ByteString> replaced) throws IOException {
+    private void copy(Path spool) throws IOException {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(spool))) {
             for (RowPage page = RowPage.parseDelimitedFrom(in); page != null; page = RowPage.parseDelimitedFrom(in)) {
                 DatasetCodec codec = codecWith(page.getSchemas());
-                page.getRowsList().stream()
-                        .filter(row -> !replaced.contains(row.getKey()))
+                page.getRowsList()
                         .forEach(row -> add(
                                 codec,
                                 row.getKey().toByteArray(),
                                 row.getValue().toByteArray()));
-                page.getKeptList().stream()
-                        .filter(key -> !replaced.contains(key.getKey()))
-                        .forEach(key -> keep(codec, key));
+                page.getKeptList().forEach(key -> keep(codec, key));
                 gaps.addAbsent(page);
                 page.getOversizedKeysList()
                         .forEach(key -> oversizedKeys.add(codec.keys().toJson(key.toByteArray())));
@@ -249,27 +236,28 @@ public final class ServerScan {
     }
 
     /** Keeps a partition's pages aside until all have come, so that a failed replica leaves no row in the export. */
-    private static final class Spool implements PartitionScan.Pages {
+    private final class Spool implements PartitionScan.Pages {
         final Path file;
-        private final boolean backup;
+        private final int partition;
         long freshAsOfNanos;
         RowPage last = RowPage.getDefaultInstance();
         private long askedNanos;
 
-        Spool(Path file, boolean backup) {
+        Spool(Path file, int partition) {
             this.file = file;
-            this.backup = backup;
+            this.partition = partition;
         }
 
         @Override
         public void startOver() {
+            partitionsBeforeLoss.remove(partition);
             askedNanos = ElapsedClock.nowNanos();
             write(null, StandardOpenOption.TRUNCATE_EXISTING);
         }
 
         @Override
         public void add(RowPage page) {
-            if (backup && !page.getBackup()) {
+            if (out.isBackup() && !page.getBackup()) {
                 throw new TarnException(
                         ErrorCode.CONFLICT,
                         "A server runs an older release, which makes no .backup. Upgrade it, or export to .avro");
@@ -277,6 +265,11 @@ public final class ServerScan {
             freshAsOfNanos = askedNanos - TimeUnit.MILLISECONDS.toNanos(page.getLagMs());
             last = page;
             write(page, StandardOpenOption.APPEND);
+        }
+
+        @Override
+        public List<LaterRecord> since(RowPage standing) {
+            return laterWrites(partition, standing);
         }
 
         private void write(@Nullable RowPage page, StandardOpenOption how) {

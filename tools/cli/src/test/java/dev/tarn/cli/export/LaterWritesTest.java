@@ -3,15 +3,16 @@ package dev.tarn.cli.export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection;
 import dev.tarn.log.memory.MemoryLog;
 import dev.tarn.net.ThreadLoop;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LaterRecord;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.StreamRecord;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LaterWritesTest {
@@ -26,27 +27,6 @@ class LaterWritesTest {
     }
 
     @Test
-    @KnownBug(value = "S14", failsWith = "the keys that the export can't work out")
-    void appliesAWriteThatDependsOnEarlierOnes() {
-        try (ThreadLoop loop = new ThreadLoop("log")) {
-            MemoryLog memory = new MemoryLog(loop);
-            MemoryConnection log = memory.connect();
-            log.create(STREAM, 1).join();
-            log.append(STREAM, 0, put("lost").build().toByteArray()).join();
-            int epoch = log.open(STREAM, 0, 0, -1).next().join().getFirst().epoch();
-            memory.truncate(STREAM, 0, 0);
-            log.append(STREAM, 0, put("k").setFormat(2).setId("first").build().toByteArray())
-                    .join();
-
-            Dataset dataset = Dataset.newBuilder().setId(7).addTrim(0).build();
-            RowPage held = RowPage.newBuilder().setPosition(1).setEpoch(epoch).build();
-            assertThat(LaterWrites.read(log, dataset, 0, held, 1).unapplied)
-                    .as("the keys that the export can't work out")
-                    .isEmpty();
-        }
-    }
-
-    @Test
     void takesOnlyWhatFollowsTheLoss() {
         try (ThreadLoop loop = new ThreadLoop("log")) {
             MemoryLog memory = new MemoryLog(loop);
@@ -57,20 +37,16 @@ class LaterWritesTest {
             }
             int epoch = log.open(STREAM, 0, 4, -1).next().join().getFirst().epoch();
             memory.truncate(STREAM, 0, 3);
-            for (StreamRecord.Builder write : List.of(
-                    put("new"),
-                    put("gone"),
-                    put("gone").setDelete(true),
-                    put("perhaps").setFormat(2).setId("repeat"))) {
-                log.append(STREAM, 0, write.build().toByteArray()).join();
-            }
+            List<ByteString> saved = Stream.of(put("new"), put("gone").setDelete(true), put("k").setId("repeat"))
+                    .map(write -> write.build().toByteString())
+                    .toList();
+            saved.forEach(write -> log.append(STREAM, 0, write.toByteArray()).join());
 
             Dataset dataset = Dataset.newBuilder().setId(7).addTrim(0).build();
             RowPage held = RowPage.newBuilder().setPosition(5).setEpoch(epoch).build();
-            LaterWrites later = LaterWrites.read(log, dataset, 0, held, 7);
-            assertThat(later.rows).containsOnlyKeys(bytes("new"));
-            assertThat(later.replaced).containsOnly(bytes("new"), bytes("gone"));
-            assertThat(later.unapplied).containsOnly(bytes("perhaps"));
+            assertThat(LaterWrites.read(log, dataset, 0, held, 6))
+                    .extracting(LaterRecord::getValue)
+                    .isEqualTo(saved);
         }
     }
 }
