@@ -119,6 +119,12 @@ class LargeTokenTest {
         for (TarnClient client : List.of(gateways.get(0), fresh)) {
             cluster.assertFails(start(client, someKeys(1), ReadOptions.DEFAULT), ErrorCode.SESSION_AHEAD);
         }
+
+        set("west", node -> {
+            node.position = POSITION;
+            node.lagMs = 900;
+        });
+        assertThat(read(fresh).lagMs()).isBetween(900L, 2000L);
     }
 
     @Test
@@ -128,6 +134,15 @@ class LargeTokenTest {
         set("", node -> node.lagMs = 120_000);
         assertThat(read(gateways.get(0)).lagMs()).isGreaterThan(120_000);
         assertThat(read(cluster.connect()).lagMs()).isGreaterThan(120_000);
+    }
+
+    @Test
+    void replicasThatLagByTenSecondsStillAnswerAtOnce() {
+        shorten();
+        set("", node -> node.lagMs = 10_000);
+        long startMs = cluster.loop.nowMs();
+        gateways.forEach(this::read);
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(20);
     }
 
     @Test
