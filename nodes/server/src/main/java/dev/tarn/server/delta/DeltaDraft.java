@@ -1,8 +1,6 @@
 package dev.tarn.server.delta;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
@@ -114,13 +112,15 @@ final class DeltaDraft {
 
     /** In place of {@link #writeTo}: each key's delta, with its new parts inline. */
     Map<ByteString, StreamEntry> entries() {
-        return ImmutableMap.copyOf(Maps.transformEntries(
-                changed,
-                (key, delta) -> new StreamEntry(
+        Map<ByteString, StreamEntry> entries = new LinkedHashMap<>();
+        changed.forEach((key, delta) -> entries.put(
+                key,
+                new StreamEntry(
                         key.toByteArray(),
                         delta.offset(),
                         Kind.DELTA,
                         delta.build().toByteArray())));
+        return entries;
     }
 
     private DeltaBuilder builder(ByteString key, Delta start) {
