@@ -28,15 +28,27 @@ final class Admission {
     }
 
     boolean admit(Line line, Node target) {
+        boolean admitted = !full() && hasRoom(line, target);
+        if (admitted) {
+            start(line, target);
+        }
+        return admitted;
+    }
+
+    boolean admitsBoth(Line line, Node target, Line otherLine, Node otherTarget) {
+        return running < budget.perRegion() - 1 && hasRoom(line, target) && hasRoom(otherLine, otherTarget);
+    }
+
+    void start(Line line, Node target) {
+        line.joining.add(target);
+        count(line, target);
+    }
+
+    private boolean hasRoom(Line line, Node target) {
         boolean sourcesBusy = idlestSource(line)
                 .filter(source -> source.rebuildsOut >= limit(line, source, budget.perSource()))
                 .isPresent();
-        if (full() || target.rebuildsIn >= limit(line, target, budget.perTarget()) || sourcesBusy) {
-            return false;
-        }
-        line.joining.add(target);
-        count(line, target);
-        return true;
+        return !sourcesBusy && target.rebuildsIn < limit(line, target, budget.perTarget());
     }
 
     /** A partition that is down to one replica can't wait for a server's strain to pass. */

@@ -113,7 +113,7 @@ final class Layout {
         return continues ? lines.get(line.partition - 1).goal : List.of();
     }
 
-    private boolean sliced() {
+    boolean sliced() {
         return copies > States.FEWEST_REPLICAS || targets.size() >= FEWEST_SLICES * copies;
     }
 

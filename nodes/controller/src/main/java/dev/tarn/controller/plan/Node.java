@@ -27,6 +27,10 @@ final class Node {
         return host.name();
     }
 
+    String machine() {
+        return host.machine();
+    }
+
     boolean up() {
         return host.status() == Host.Status.UP;
     }

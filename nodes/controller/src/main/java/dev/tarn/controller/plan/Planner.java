@@ -31,16 +31,17 @@ public final class Planner {
     private final List<Node> targets = new ArrayList<>();
     private final List<Layout> layouts = new ArrayList<>();
     private final Admission admission;
+    /** Whether there are several machines, and some have several servers. */
+    private final boolean mixed;
 
     private record Copy(Line line, Node target) {}
 
     private Planner(List<Host> hosts, Readiness readiness, RebuildBudget budget) {
         admission = new Admission(budget);
         // In the order of their names, a machine's servers would all share their slices with the same two machines,
-        // which
-        // would each get half its load when it dies.
+        // which would each get half its load when it dies.
         long machines = hosts.stream().map(Host::machine).distinct().count();
-        boolean mixed = machines > 1 && machines < hosts.size();
+        mixed = machines > 1 && machines < hosts.size();
         Map<String, List<Host>> byZone = hosts.stream()
                 .sorted(Comparator.comparingLong((Host host) -> mixed ? scatter(host) : 0)
                         .thenComparing(Host::name))
@@ -163,6 +164,18 @@ public final class Planner {
                 balancer.spreadOverZones(zones);
                 balancer.evenOut();
             }
+        }
+        if (mixed) {
+            layouts.stream().filter(Layout::sliced).forEach(this::mix);
+        }
+    }
+
+    /** A new dataset has nothing to copy, so it makes all its trades at once. */
+    private void mix(Layout layout) {
+        boolean isNew = layout.lines.getFirst().isNew();
+        boolean again = isNew || !admission.full();
+        while (again) {
+            again = new Mixer(layout, admission).mix() && isNew;
         }
     }
 

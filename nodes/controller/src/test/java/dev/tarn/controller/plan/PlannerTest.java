@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Place;
 import dev.tarn.proto.Placement;
 import dev.tarn.protocol.Limits;
@@ -54,19 +53,63 @@ class PlannerTest {
         assertLoadSpreads(region);
     }
 
-    @Test
-    @KnownBug(value = "O10", failsWith = "the partitions that two machines share")
-    void soItDoesInSlicesOfAnEarlierRelease() {
-        PlannedRegion region = new PlannedRegion(0, 3, 900);
-        for (int i = 0; i < 300; i++) {
-            // While each has a machine to itself, they are sliced in the order of their names, as they once all were.
-            String name = "m" + i / 10 + "-s" + i % 10;
-            region.hosts.put(name, new Host(name, name, "z" + i / 10 % 3, Host.Status.UP, false));
-        }
-        region.settle();
-        region.hosts.replaceAll((name, host) ->
-                new Host(name, name.substring(0, name.indexOf('-')), host.zone(), host.status(), false));
+    @ParameterizedTest
+    @CsvSource({"3", "6", "30"})
+    void soItDoesInSlicesOfAnEarlierRelease(int zones) {
+        PlannedRegion region = slicedByName(30, 10, zones, 900);
         assertLoadSpreads(region.settle());
+        System.out.printf(
+                "%d copies, %d slices%n", region.copies, replicaSets(region).size());
+        assertThat(region.copies).isLessThan(900 * 3 / 2);
+        assertThat(replicaSets(region)).hasSizeLessThan(110);
+        assertThat(region.spread(region.replicas())).isZero();
+        assertZonesApart(region);
+    }
+
+    @Test
+    void aMachineThatHasLostAMateTradesNoSlices() {
+        PlannedRegion region = slicedByName(6, 4, 3, 72);
+        region.set("m0-s0", Host.Status.DOWN, false);
+        assertThat(region.settle().copies).isZero();
+        region.set("m0-s0", Host.Status.UP, false);
+        assertThat(region.settle().copies).isPositive();
+    }
+
+    @Test
+    void tradingSlicesEndsWhateverTheMachinesTheBudgetAndTheFaults() {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            PlannedRegion region = slicedByName(
+                    3 + random.nextInt(8), 2 + random.nextInt(5), 1 + random.nextInt(6), 1 + random.nextInt(150));
+            region.budget = new RebuildBudget(1 + random.nextInt(4), 1 + random.nextInt(4), 1 + random.nextInt(30), 1);
+            List<String> names = List.copyOf(region.hosts.keySet());
+            for (int step = 0; step < 10; step++) {
+                region.step();
+                region.set(
+                        names.get(random.nextInt(names.size())), STATUSES.get(random.nextInt(STATUSES.size())), false);
+                region.rebuildsFinish = random.nextBoolean();
+            }
+            region.rebuildsFinish = true;
+            names.forEach(name -> region.set(name, Host.Status.UP, false));
+            assertThat(region.settle().placements())
+                    .as("seed " + seed)
+                    .allMatch(line -> line.getReplicasCount() == 3 && line.getJoiningCount() == 0);
+            assertZonesApart(region);
+        }
+    }
+
+    /** While each has a machine to itself, servers are sliced in the order of their names, as they once all were. */
+    private static PlannedRegion slicedByName(int machines, int serversOnEach, int zones, int partitions) {
+        PlannedRegion region = new PlannedRegion(0, zones, partitions);
+        for (int i = 0; i < machines * serversOnEach; i++) {
+            String name = "m" + i / serversOnEach + "-s" + i % serversOnEach;
+            region.hosts.put(name, new Host(name, name, "z" + i / serversOnEach % zones, Host.Status.UP, false));
+        }
+        region.settle()
+                .hosts
+                .replaceAll((name, host) ->
+                        new Host(name, name.substring(0, name.indexOf('-')), host.zone(), host.status(), false));
+        return region;
     }
 
     private static void assertLoadSpreads(PlannedRegion region) {
@@ -86,7 +129,7 @@ class PlannerTest {
     }
 
     @Test
-    void slicesThatWereMadeInAnotherOrderStay() {
+    void slicesStayWhereNoTradeWouldHelp() {
         PlannedRegion region = new PlannedRegion(60, 3, 180).settle();
         region.hosts.replaceAll((name, host) -> new Host(name, host.zone(), host.zone(), host.status(), false));
         assertThat(region.plan()).isEmpty();
