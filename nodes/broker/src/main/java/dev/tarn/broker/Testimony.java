@@ -90,12 +90,11 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
                         + " have lost their disks, so nothing shows that this disk isn't old");
     }
 
-    /** An empty disk is no witness. */
+    /** An emptied disk is no witness, nor is it made one by the control state of a server that was cut off. */
     private boolean mostRemember(List<Server> region) {
         long witnesses = region.stream()
-                .filter(server -> reports.getOrDefault(server, ServerReport.getDefaultInstance())
-                                .getControlOffset()
-                        > 0)
+                .map(server -> reports.getOrDefault(server, ServerReport.getDefaultInstance()))
+                .filter(report -> report.getControlOffset() > 0 && !report.getMayHaveLostNote())
                 .count();
         return witnesses > region.size() / 2;
     }

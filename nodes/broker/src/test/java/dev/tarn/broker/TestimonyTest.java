@@ -55,6 +55,16 @@ class TestimonyTest {
     }
 
     @Test
+    void norDoesAnotherServersControlStateMakeThemWitnesses() {
+        hear(0, 10, 1, 0);
+        hear(1, 10, 1, 0);
+        reports.replaceAll(
+                (_, report) -> report.toBuilder().setMayHaveLostNote(true).build());
+        hear(2, 10, 1, 20);
+        assertThat(objection()).get().asString().contains("have lost their disks");
+    }
+
+    @Test
     void aNoteObjectsUntilADiskAtHandHasItsMetadata() {
         reports.put(
                 servers.get(3),

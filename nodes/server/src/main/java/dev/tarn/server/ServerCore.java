@@ -2,6 +2,7 @@ package dev.tarn.server;
 
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClusterState;
+import dev.tarn.proto.LogNote;
 import dev.tarn.proto.Members;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Region;
@@ -37,6 +38,7 @@ import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -76,6 +78,7 @@ public final class ServerCore implements CallHandler {
     private final Replicas replicas;
     private final FeedServer feeds;
     private final Checkpointer checkpointer;
+    private final long startedMs;
     private volatile ServerReport lastReport = ServerReport.getDefaultInstance();
     private volatile boolean ready;
     private boolean warming;
@@ -97,6 +100,7 @@ public final class ServerCore implements CallHandler {
         this.disk = disk;
         this.catalog = catalog;
         this.readP99Micros = readP99Micros;
+        startedMs = resources.loop().nowMs();
         room = new Room(disk, resources.machine().indexBytes(), resources.loop()::nowMs);
         activity = new Activity(resources.loop());
         List<String> sources = StateSources.of(cluster, node);
@@ -240,9 +244,10 @@ public final class ServerCore implements CallHandler {
             return;
         }
         usingDisk = true;
+        boolean becomesWitness = disk.logNote().isEmpty() && control.freshness().asOfMs() > startedMs;
         ClusterState state = control.state();
         long nowMs = resources.loop().nowMs();
-        boolean save = stateUnsaved && nowMs >= nextSaveMs;
+        boolean save = (stateUnsaved || becomesWitness) && nowMs >= nextSaveMs;
         if (save) {
             stateUnsaved = false;
             nextSaveMs = nowMs + state.getSerializedSize() / SAVED_STATE_BYTES_PER_MS;
@@ -251,6 +256,10 @@ public final class ServerCore implements CallHandler {
             room.measure();
             if (save) {
                 disk.save(state);
+                if (becomesWitness) {
+                    // This state is later than any note that the disk has lost, and so testifies in its place.
+                    disk.keep(LogNote.getDefaultInstance());
+                }
             }
         };
         activity.when(activity.run(resources.bulk().work(), job), done -> usingDisk = false, failure -> {
@@ -269,6 +278,7 @@ public final class ServerCore implements CallHandler {
 
     private ServerReport report() {
         followControl();
+        Optional<LogNote> note = disk.logNote();
         ServerReport.Builder report = ServerReport.newBuilder()
                 .setServer(Server.newBuilder()
                         .setName(node.name())
@@ -284,7 +294,8 @@ public final class ServerCore implements CallHandler {
                 .setReadP99Micros(lastReadP99Micros)
                 .setKeysPerSecond(readRate.keysPerSecond())
                 .addAllTraffic(catalog.traffic(resources.loop().nowMs()))
-                .setLogNote(disk.logNote())
+                .setMayHaveLostNote(note.isEmpty())
+                .setLogNote(note.orElse(LogNote.getDefaultInstance()))
                 .setStrained(strained);
         replicas.describe(report);
         control.logLost().ifPresent(report::addTroubles);

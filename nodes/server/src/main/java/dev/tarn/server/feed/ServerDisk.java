@@ -61,7 +61,7 @@ public final class ServerDisk implements AutoCloseable {
     private final Path dir;
     private final FileChannel lock;
     private final Object noteLock = new Object();
-    private volatile LogNote logNote;
+    private volatile Optional<LogNote> logNote;
     private volatile long limitBytes;
 
     /** A replica's directory: the pushes whose bases and spares it has, and whether a halt is noted in it. */
@@ -72,7 +72,7 @@ public final class ServerDisk implements AutoCloseable {
     private ServerDisk(Path dir, FileChannel lock) {
         this.dir = dir;
         this.lock = lock;
-        logNote = readChecked(noteFile(), LogNote.parser()).orElse(LogNote.getDefaultInstance());
+        logNote = readChecked(noteFile(), LogNote.parser());
     }
 
     public static ServerDisk open(Path dir, String clusterId, String node) {
@@ -179,17 +179,17 @@ public final class ServerDisk implements AutoCloseable {
         }
     }
 
-    /** The latest that a log node has left here. */
-    public LogNote logNote() {
+    /** The latest that was kept here. Empty on a new disk, or if the file is damaged. */
+    public Optional<LogNote> logNote() {
         return logNote;
     }
 
     /** On disk when it returns, unless a later one is. */
     public void keep(LogNote note) {
         synchronized (noteLock) {
-            if (LogNotes.ORDER.compare(note, logNote) > 0) {
+            if (logNote.isEmpty() || LogNotes.ORDER.compare(note, logNote.get()) > 0) {
                 saveChecked(noteFile(), note);
-                logNote = note;
+                logNote = Optional.of(note);
             }
         }
     }

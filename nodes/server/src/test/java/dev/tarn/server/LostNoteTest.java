@@ -1,0 +1,41 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tarn.proto.DatasetSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When a server may vouch for a log node's disk. */
+class LostNoteTest {
+    @Test
+    void anEmptiedServerIsAWitnessOnlyOnceItHasHeardFromARunningLog(@TempDir Path dir) throws IOException {
+        try (Rig rig = new Rig(dir, DatasetSpec.newBuilder())) {
+            TestServer server = rig.server("b");
+            rig.loop.runFor(3_000);
+            rig.controllerUp = false;
+            restart(rig, server);
+            assertThat(server.report().getMayHaveLostNote()).as("on its own disk").isFalse();
+
+            server.wipe();
+            restart(rig, server);
+            assertThat(server.report().getControlOffset()).as("from its peers").isPositive();
+            assertThat(server.report().getMayHaveLostNote()).as("emptied").isTrue();
+            restart(rig, server);
+            assertThat(server.report().getMayHaveLostNote()).as("restarted").isTrue();
+
+            rig.controllerUp = true;
+            rig.loop.runFor(10_000);
+            assertThat(server.report().getMayHaveLostNote()).as("caught up").isFalse();
+        }
+    }
+
+    private static void restart(Rig rig, TestServer server) {
+        server.stop();
+        rig.loop.runFor(2_000);
+        server.start();
+        rig.loop.runFor(10_000);
+    }
+}
