@@ -17,7 +17,8 @@ that the servers have lost their disks.
 **Options.** Controllers could keep the notes too. But to stand in for the servers they would have to have every note, and writes
 would then depend on them.
 
-**Left.** An emptied server that has since taken the control state from another region's counts as a witness again, though its note is gone. That spares the wait when
-only one region has restarted, but would miss the harmful case above. It was found by reading, and has not been reproduced.
+**Waiting is the only right answer** while the notes are kept by servers alone. Every disk that is left holds the same in both cases, so whatever
+goes on in the harmless one loses a saved write in the other. That holds too if only one region's servers are emptied. Such servers once
+counted as witnesses as soon as they had another region's control state, which did lose a write: [S43](S43-emptied-server-as-witness.md).
 
 **Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.
