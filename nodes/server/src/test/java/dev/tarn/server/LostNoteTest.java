@@ -17,7 +17,9 @@ class LostNoteTest {
             rig.loop.runFor(3_000);
             rig.controllerUp = false;
             restart(rig, server);
-            assertThat(server.report().getMayHaveLostNote()).as("on its own disk").isFalse();
+            assertThat(server.report().getMayHaveLostNote())
+                    .as("on its own disk")
+                    .isFalse();
 
             server.wipe();
             restart(rig, server);

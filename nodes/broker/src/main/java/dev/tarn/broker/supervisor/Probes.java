@@ -1,5 +1,7 @@
 package dev.tarn.broker.supervisor;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tarn.proto.Call;
 import dev.tarn.proto.LogVitals;
 import dev.tarn.proto.Nothing;
@@ -9,7 +11,6 @@ import dev.tarn.protocol.runtime.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
@@ -66,19 +67,24 @@ final class Probes {
 
     /** A region is as near as its nearest node, so one dead or busy node says nothing about a link. */
     RegionLink linkTo(String region) {
-        OptionalLong roundTripMs = answers.entrySet().stream()
+        Map<NodeConfig, Answer> recent = answers.entrySet().stream()
                 .filter(answer -> answer.getKey().region().equals(region) && isRecent(answer.getValue()))
-                .mapToLong(answer -> answer.getValue().roundTripMs)
-                .min();
+                .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
+        long nearestMs =
+                recent.values().stream().mapToLong(Answer::roundTripMs).min().orElse(0);
         return RegionLink.newBuilder()
                 .setRegion(region)
-                .setSilent(roundTripMs.isEmpty())
+                .setSilent(recent.isEmpty())
                 .addAllUnheard(probed.stream()
                         .filter(node -> node.region().equals(region))
                         .filter(node -> !answers.containsKey(node) || isGone(node))
                         .map(NodeConfig::name)
                         .toList())
-                .setRoundTripMs((int) roundTripMs.orElse(0))
+                .addAllSlow(recent.entrySet().stream()
+                        .filter(answer -> answer.getValue().roundTripMs > nearestMs + Survey.SLOW_LINK_MS)
+                        .map(answer -> answer.getKey().name())
+                        .toList())
+                .setRoundTripMs((int) nearestMs)
                 .build();
     }
 

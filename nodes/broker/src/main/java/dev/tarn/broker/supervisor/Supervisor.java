@@ -306,7 +306,6 @@ public final class Supervisor implements AutoCloseable {
         verdict.badLinks()
                 .forEach((ends, link) ->
                         described.putBadLinks(String.join(" - ", ends), link == Survey.Link.SLOW ? "slow" : "cut"));
-        verdict.cutOff().forEach((node, region) -> described.putBadLinks(node.name() + " - " + region, "cut"));
         suspects.forEach((node, cause) -> {
             if (benched.contains(KafkaLayout.brokerId(node))) {
                 described.putBenched(node.name(), cause);

@@ -47,14 +47,15 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
                 .filter(link -> link.getRegion().equals(to));
     }
 
-    /** Whether the node is up, and the region's voters hear others beside it but not this one. */
-    boolean isCutFrom(NodeConfig node, String region) {
-        List<RegionLink> reports = measured(region, node.region())
-                .filter(link -> !link.getSilent())
-                .toList();
-        return vitals.containsKey(node)
-                && !reports.isEmpty()
-                && reports.stream().allMatch(link -> link.getUnheardList().contains(node.name()));
+    /** How well the region's voters hear a node that is up, compared with others beside it. The best of them counts. */
+    Link route(NodeConfig node, String region) {
+        return measured(region, node.region())
+                .filter(link -> !link.getSilent() && vitals.containsKey(node))
+                .map(link -> link.getUnheardList().contains(node.name())
+                        ? Link.SILENT
+                        : link.getSlowList().contains(node.name()) ? Link.SLOW : Link.GOOD)
+                .min(Link::compareTo)
+                .orElse(Link.GOOD);
     }
 
     long links(String region, Link kind) {

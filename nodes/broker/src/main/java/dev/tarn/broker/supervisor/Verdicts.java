@@ -28,10 +28,10 @@ final class Verdicts {
 
     /**
      * @param suspects the nodes that should sit out, and why
-     * @param cutOff the nodes that should lead nothing, and the regions whose writers can't reach them
+     * @param cutOff the nodes that should lead nothing, and the regions whose writers can't reach them in time
      * @param hub the region that should lead every partition
      * @param resignation why this voter should not lead the quorum
-     * @param badLinks by their two regions, those that have been slow or silent for a while
+     * @param badLinks by their two regions, or by a node and a region, those that have been slow or silent for a while
      */
     record Verdict(
             Map<NodeConfig, String> suspects,
@@ -52,6 +52,7 @@ final class Verdicts {
     private final Map<String, Sign> hubs = new HashMap<>();
     private final Map<List<String>, Sign> links = new HashMap<>();
     private final Map<List<String>, Sign> routes = new HashMap<>();
+    private final Map<List<String>, Link> badRoutes = new HashMap<>();
     private final Sign outranked;
 
     Verdicts(NodeConfig self, List<NodeConfig> nodes, List<NodeConfig> voters, long nowMs) {
@@ -76,8 +77,13 @@ final class Verdicts {
         List<String> slow = survey.regions().stream()
                 .filter(region -> requireNonNull(slowRegions.get(region)).observe(survey.isSlow(region), nowMs))
                 .toList();
+        SetMultimap<NodeConfig, String> cutOff = cutOff(survey, nowMs);
         Map<NodeConfig, String> suspects = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
+            if (cutOff.containsKey(node)
+                    && cutOff.get(node).size() == survey.regions().size() - 1) {
+                suspects.put(node, "its links are slow or cut");
+            }
             if (requireNonNull(slowDisks.get(node)).observe(survey.hasSlowDisk(node), nowMs)) {
                 suspects.put(node, "its disk is slow");
             }
@@ -96,18 +102,23 @@ final class Verdicts {
                 .or(() -> fitHubs.stream()
                         .filter(region -> survey.links(region, Link.GOOD) > 0)
                         .findFirst());
-        return new Verdict(
-                suspects, cutOff(survey, nowMs), hub, resignation(survey, suspects, nowMs), badLinks(survey, nowMs));
+        return new Verdict(suspects, cutOff, hub, resignation(survey, suspects, nowMs), badLinks(survey, nowMs));
     }
 
     private SetMultimap<NodeConfig, String> cutOff(Survey survey, long nowMs) {
         SetMultimap<NodeConfig, String> cut = HashMultimap.create();
         for (NodeConfig node : nodes) {
             for (String region : survey.regions()) {
-                if (routes.computeIfAbsent(
-                                List.of(node.name(), region), _ -> new Sign(ROUTE_SUSTAIN_MS, LINK_HOLD_MS, nowMs))
-                        .observe(survey.isCutFrom(node, region), nowMs)) {
-                    cut.put(node, region);
+                List<String> ends = List.of(node.name(), region);
+                Link route = survey.route(node, region);
+                if (!routes.computeIfAbsent(ends, _ -> new Sign(ROUTE_SUSTAIN_MS, LINK_HOLD_MS, nowMs))
+                        .observe(route != Link.GOOD, nowMs)) {
+                    badRoutes.remove(ends);
+                    continue;
+                }
+                cut.put(node, region);
+                if (route != Link.GOOD) {
+                    badRoutes.put(ends, route);
                 }
             }
         }
@@ -115,7 +126,7 @@ final class Verdicts {
     }
 
     private Map<List<String>, Link> badLinks(Survey survey, long nowMs) {
-        Map<List<String>, Link> bad = new HashMap<>();
+        Map<List<String>, Link> bad = new HashMap<>(badRoutes);
         List<String> regions = survey.regions();
         for (int i = 0; i < regions.size(); i++) {
             for (String other : regions.subList(i + 1, regions.size())) {
