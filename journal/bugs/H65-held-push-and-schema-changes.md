@@ -5,9 +5,17 @@
 **How it showed.** A held push with a new column was aborted by the removal of a column that its rows lack. After an aborted push
 had brought a column `b`, the field `a` could never be renamed to `b`.
 
-**Cause.** `Schemas.join` checks the push's whole schema for removed columns, and that has all of the dataset's. The rules for
+**Cause.** The join checked the push's whole schema for removed columns, and that had all of the dataset's. The rules for
 renames also cover unshown schemas, since a writer of an earlier release may have stored values under them.
 
-**Open.** No fix has been tried. `join` could leave out the manifest's lacked columns.
+**Fix.** `SchemaJoin` leaves out what has been removed, at any depth. A push that brings no schema was always served after a
+removal, so the two now agree.
 
-**Test.** `PushSchemasTest.aPushOutlastsTheRemovalOfAColumnThatItsRowsLack` is expected to fail. The rename has none.
+**Options.** Leaving out only the manifest's lacked columns: that lists what any one file lacks, and would still abort the others.
+
+**The rename has no safe fix** while clients of 0.2.0 may write. They take every schema for shown, and fall back to an older one
+for a row with both `a` and `b`. Skipping those records would lose saved writes, and reading them would give two values for one
+field. So the rename is refused, and nothing hangs or is lost.
+
+**Test.** `PushSchemasTest.aPushKeepsItsNewColumnsAndBringsBackNoneThatWasRemovedMeanwhile`, which failed before. It replaces a
+test that expected the abort.

@@ -42,6 +42,24 @@ final class Delivery {
     }
 
     void deliver(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
+        Dataset spelt = batch.dataset;
+        if (spelt.getSpec().getKeyColumnsCount() == 0 || PushSchemas.newestShown(spelt) > 0) {
+            decode(request, route, batch, answers);
+            return;
+        }
+        // The keys went as plain text. A server that has a schema by now spells them by their types.
+        CompletableFuture<ClusterState> synced = control.sync(request.deadlineMs() - loop.nowMs());
+        request.after(synced, () -> {
+            Dataset now = States.requireDataset(synced.join(), request.dataset(), spelt.getId());
+            if (PushSchemas.newestShown(now) > 0 || !canRead(spelt, 0, answers.version)) {
+                restart.accept(request);
+            } else {
+                decode(request, route, batch, answers);
+            }
+        });
+    }
+
+    private void decode(ReadRequest<?> request, Route route, Batch batch, Answers answers) {
         try {
             Session session = request.options().session();
             if (session != null && route.dataset.hasHorizon()) {

@@ -18,6 +18,8 @@ class UnshownSchemasTest {
     /** Schema 2, a = 1, and the second branch of b with 7. */
     private static final byte[] NEW_ROW = {2, 2, 2, 14};
 
+    private static final String TIME = "2027-01-01T00:00:00+00:00";
+
     private final FakeCluster cluster = new FakeCluster();
     private RecordDataset rows;
 
@@ -56,5 +58,32 @@ class UnshownSchemasTest {
         cluster.changeDataset("d", dataset -> dataset.clearUnshownSchemas());
         cluster.activate(2);
         assertThat(cluster.await(row)).hasToString("{\"a\": 1, \"b\": null}");
+    }
+
+    private RecordDataset withoutSchema() {
+        cluster.putDataset(2, DatasetSpec.newBuilder().setName("timed").addKeyColumns("at"), """
+                {"type": "record", "name": "Row", "fields": [{"name": "a", "type": "long"},
+                  {"name": "at", "type": {"type": "long", "logicalType": "timestamp-millis"}}]}""");
+        cluster.changeDataset("timed", dataset -> dataset.addUnshownSchemas(1));
+        return cluster.connect().records("timed");
+    }
+
+    @Test
+    void aDeleteIsRefusedWhileTheKeysTypeIsUnknown() {
+        WriteResult result = cluster.await(withoutSchema().writeAsync(List.of(RecordWrite.delete(TIME)), null));
+        assertThat(result.outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
+        assertThat(result.toString()).contains("no schema yet");
+    }
+
+    @Test
+    void aKeyThatWasSpeltWithoutASchemaIsAskedForAgain() {
+        RecordDataset timed = withoutSchema();
+        cluster.nodes("").forEach(node -> node.values = (key, version) -> key.contains("+00:00") ? null : OLD_ROW);
+        assertThat(cluster.await(timed.getAllAsync(List.of(TIME), ReadOptions.DEFAULT))
+                        .values())
+                .containsOnlyNulls();
+        var asked = timed.getAllAsync(List.of(TIME), ReadOptions.DEFAULT);
+        cluster.changeDataset("timed", dataset -> dataset.clearUnshownSchemas());
+        assertThat(cluster.await(asked).values().get(0)).hasToString("{\"a\": 1}");
     }
 }

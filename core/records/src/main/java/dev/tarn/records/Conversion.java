@@ -152,7 +152,7 @@ final class Conversion {
         return Optional.empty();
     }
 
-    private static @Nullable Schema counterpart(Schema source, Schema from, Schema target) {
+    static @Nullable Schema counterpart(Schema source, Schema from, Schema target) {
         int index = branch(source, from, target);
         return index == Branches.NONE ? null : Types.branches(target).get(index);
     }

@@ -6,6 +6,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.View;
 import java.util.List;
+import org.apache.avro.Schema;
 
 /**
  * Converts the keys and values of one dataset, as of the schemas that it had when the codec was made. Immutable and
@@ -65,6 +66,13 @@ public final class DatasetCodec {
     /** Whether keys and values are opaque bytes, which have no schema. */
     public boolean isBytes() {
         return schemas.isBytes();
+    }
+
+    /** Throws until a schema says how keys are spelt. A write that was saved under another spelling would have no effect. */
+    public void requireKeyTypes() {
+        if (!isBytes()) {
+            Schema unused = schemas.newestRow();
+        }
     }
 
     public Schemas schemas() {

@@ -47,7 +47,7 @@ public final class KeyCodec {
         this.countsDurations = countsDurations;
         columns = schemas.keyColumns();
         fields = Suppliers.memoize(() -> {
-            // A dataset without a schema has no rows, so any text will do.
+            // A dataset without a schema has no rows, so any text will do for a read. See DatasetCodec.requireKeyTypes.
             Schema row = schemas.currentId() == 0
                     ? AvroTypes.record(AvroTypes.ROW, columns, Collections.nCopies(columns.size(), STRING))
                     : schemas.newestRow();

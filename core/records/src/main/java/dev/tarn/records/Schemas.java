@@ -182,7 +182,7 @@ public final class Schemas {
         return distinct(text);
     }
 
-    private String distinct(String text) {
+    String distinct(String text) {
         Set<String> taken = Set.copyOf(texts);
         StringBuilder distinct = new StringBuilder(text);
         while (taken.contains(distinct.toString())) {
@@ -216,19 +216,6 @@ public final class Schemas {
         String text = asNewest(next.toString());
         checkNext(text);
         return text;
-    }
-
-    /**
-     * A text that the dataset doesn't have yet, of the newest schema plus the new fields of one that isn't shown. Throws if
-     * that has a field which has been removed.
-     */
-    public String join(int unshownId) {
-        requireShown(row(unshownId));
-        String text = evolve(row(unshownId));
-        Schema joined = parse(text);
-        SchemaRules.checkKey(keyColumns, joined, row(unshownId));
-        Resolution.ofRecords(value(unshownId), withoutKey(joined)).check("the push's schema", "the dataset's");
-        return distinct(text);
     }
 
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */

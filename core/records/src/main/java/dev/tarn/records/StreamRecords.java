@@ -108,7 +108,12 @@ public final class StreamRecords {
                 codec.updates().validateItems(record.getAppend());
             }
             case RESTORED -> RestoredDeltas.validate(record.getRestored().getDelta(), codec);
-            case DELETE, HEARTBEAT, CHANGE_NOT_SET -> {}
+            case DELETE -> {
+                if (origin == Origin.NEW) {
+                    codec.requireKeyTypes();
+                }
+            }
+            case HEARTBEAT, CHANGE_NOT_SET -> {}
         }
     }
 

@@ -15,7 +15,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.DatasetCodec;
-import java.util.Collections;
+import dev.tarn.records.SchemaJoin;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -77,7 +77,7 @@ final class Pushes {
         term.once(new Job("join", push.getId()), () -> {
             String joined;
             try {
-                joined = DatasetCodec.of(dataset).schemas().join(Collections.max(push.getSchemasList()));
+                joined = SchemaJoin.of(DatasetCodec.of(dataset).schemas(), push.getSchemasList());
             } catch (TarnException misfit) {
                 String reason = "The dataset got another schema meanwhile, which the push's doesn't fit. ";
                 return term.command(abortion(

@@ -4,7 +4,6 @@ import static dev.tarn.controller.FakeCluster.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
@@ -27,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When reads show the columns that a push brings. */
 class PushSchemasTest {
@@ -179,29 +180,22 @@ class PushSchemasTest {
     }
 
     @Test
-    void aPushIsAbortedIfOneOfItsColumnsIsRemovedMeanwhile() {
+    void aPushKeepsItsNewColumnsAndBringsBackNoneThatWasRemovedMeanwhile() {
+        String row = """
+                {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "long"}, %s
+                  {"name": "jobs", "default": null, "type": ["null", {"type": "array", "items":
+                    {"type": "record", "name": "Job", "fields": [%s]}}]}]}""";
+        String field = "{\"name\": \"%s\", \"type\": [\"null\", \"long\"], \"default\": null}";
+        String both = field.formatted("gone") + "," + field.formatted("kept");
+        cluster.run(command().setAddSchema(row.formatted(field.formatted("n") + ",", both)));
         begin(1, "new");
         load(1, true);
-        cluster.run(command().setAddSchema(with("other").toString()));
+        cluster.run(command().setAddSchema(row.formatted("", field.formatted("kept"))));
         cluster.loop.runFor(1_000);
-        assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
-        assertThat(shown()).containsExactly("other");
-    }
-
-    @Test
-    @KnownBug(value = "H65", failsWith = "the push after the removal of a column that its rows lack")
-    void aPushOutlastsTheRemovalOfAColumnThatItsRowsLack() {
-        begin(1, "new");
-        SealPush.Builder seal = SealPush.newBuilder().setPushId(1).setHold(true);
-        seal.getManifestBuilder()
-                .addLackedColumns("n")
-                .addPartitions(PartitionManifest.newBuilder().setKeys(1));
-        cluster.run(command().setSealPush(seal));
-        cluster.run(command().setAddSchema(with("other").toString()));
-        cluster.loop.runFor(1_000);
-        assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage())
-                .as("the push after the removal of a column that its rows lack")
-                .isEqualTo(Push.Stage.SEALED);
+        release(1);
+        assertThat(States.currentVersion(cluster.dataset()).getPushId()).isOne();
+        assertThat(shown()).containsExactly("jobs", "new");
+        assertThat(schemas().newestValue().toString()).contains("kept").doesNotContain("gone");
     }
 
     private void beginRequiring(long push, String column) {
@@ -242,6 +236,26 @@ class PushSchemasTest {
         load(2, false);
         assertThat(States.push(cluster.dataset(), 2).orElseThrow().getStage()).isEqualTo(Push.Stage.ABORTED);
         assertThat(shown()).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CITY,long,ABORTED", "city,double,ABORTED", "town,long,SEALED"})
+    @Tag(NO_SCHEMA)
+    void aFirstPushJoinsASchemaOnlyIfItsValuesReadAsTheyWere(String name, String type, Push.Stage stage) {
+        begin(1, "city");
+        load(1, true);
+        cluster.run(command()
+                .setAddSchema(with(name).toString().replace("\"null\",\"long\"", "\"null\",\"" + type + "\"")));
+        cluster.loop.runFor(1_000);
+        assertThat(States.push(cluster.dataset(), 1).orElseThrow().getStage()).isEqualTo(stage);
+    }
+
+    @Test
+    @Tag(NO_SCHEMA)
+    void aRestoreDoesNotShowAFailedFirstPushsSchema() {
+        cluster.run(command().setAddSchema(with("junk").toString()).setRestoredAsShown(false));
+        cluster.run(command().setAddSchema(with("n").toString()).setRestoredAsShown(true));
+        assertThat(cluster.dataset().getUnshownSchemasList()).containsExactly(1);
     }
 
     @Test

@@ -77,6 +77,7 @@ public final class RowWrites {
         if (codec.isBytes()) {
             return List.of(put(key, row));
         }
+        codec.requireKeyTypes();
         Map<String, Object> cells = cells(row);
         List<Change> changes = new ArrayList<>();
         String deleteIf = rules.deleteIf();
@@ -97,6 +98,7 @@ public final class RowWrites {
 
     /** A delete that has only its message's time to be ordered by. */
     public Change tombstone(byte[] key, Instant time) {
+        codec.requireKeyTypes();
         if (orderBy.isEmpty()) {
             return Change.delete(key);
         }

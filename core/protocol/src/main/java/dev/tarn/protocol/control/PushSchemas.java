@@ -89,7 +89,7 @@ public final class PushSchemas {
             throw Rejections.conflict("The dataset was written to while its schemas were restored; try again");
         }
         DatasetRules.addSchema(dataset, command.getAddSchema(), command.getSchemasChecked());
-        if (!command.getRestoredAsShown() && dataset.getSchemasCount() > 1) {
+        if (!command.getRestoredAsShown()) {
             dataset.addUnshownSchemas(dataset.getSchemasCount());
         }
     }

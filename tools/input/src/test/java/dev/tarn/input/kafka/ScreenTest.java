@@ -58,8 +58,8 @@ class ScreenTest implements Screen.Schemas {
     void skipsNothingWhileTheDatasetHasNoSchema() {
         Screen early = screenOf();
         assertThatThrownBy(() -> early.decode(message(0, "{'id':'ann','n':1}"))).hasMessageContaining("no schema yet");
-        assertThat(early.decode(new ConsumerRecord<>("t", 0, 1, "ann".getBytes(UTF_8), null)))
-                .hasSize(1);
+        assertThatThrownBy(() -> early.decode(new ConsumerRecord<>("t", 0, 1, "ann".getBytes(UTF_8), null)))
+                .hasMessageContaining("no schema yet");
     }
 
     @ParameterizedTest
