@@ -1,25 +1,28 @@
-# W57: after an upgrade, replicas differed in a record's defaults (partly open)
+# W57: after an upgrade, replicas differed in a record's defaults
 
 **Found by** a tester, a model: report ops2-upgrade-leaves-replicas-differing.md.
 
 **How it showed.** On 0.1.0 a `set` started a record, the schema changed, and the same field was set again until the store was
 compacted. After the upgrade a rebuilt replica had the first schema's defaults and the others the second's, and `verify` failed.
+Release 0.2.0 drops a set only for one of the same schema, so there it takes writers of two schemas in turn.
 
 **Cause.** Since the fix of W10, the set that starts a record gives its defaults. Earlier releases drop that set for a later one of
-the same fields, each replica at its own time, and the upgrade took such a store for exact. It also gave all of its sets one run,
-so that later compaction could drop more of them.
+the same fields, each replica at its own time, and the upgrade took such a store for exact.
 
-**Fix.** A store of 0.1.0 is fetched again if it has sets, has been compacted above its trim mark, and its dataset has several
-schemas. One that is rewritten gets a new run at each change of schema.
+**Fix.** A stream store has a note once it is known to be exact, and only such a store feeds an upgraded server. One without the
+note is fetched again if it has sets and its dataset has several schemas. That waits for a fresh control state, and until the log has
+shown the store's first and last records, so the only copy of a lost record is never dropped. The server isn't ready before.
+An embedded reader does the same once the cluster is in format 3.
 
-**What remains.** Release 0.2.0 drops a set only for one of the same schema, so it takes writers of two schemas in turn on a key
-without a row, or a store that it has upgraded from 0.1.0. That was read in the code, and is shown only by a unit test. Fetching
-such a store again would not help, since its peers may still run 0.2.0 and hand on the same gap. Two cures were thought through and
-not built: every replica reads the log again, one at a time, once the cluster is in format 3; or writers mark their records, and
-unmarked sets keep the earlier rule, the highest schema's defaults, which that compaction doesn't change.
+**Wrong guess.** The first fix dropped stores of 0.1.0 as they were opened, without asking the log, and left those of 0.2.0 alone,
+since a peer of that release would hand on the same gap. This one replaces it.
 
-**Cost.** Such stores come from the log or an upgraded peer, so an upgrade of all servers at once leaves their partitions unserved
-for that long. A record that read with the newest defaults on 0.1.0 gets those that it began with.
+**Options.** Writers could mark their sets, and unmarked ones keep the earlier rule. Earlier clients would then keep W10 for good, and
+the fold two rules. A checkpoint makes replicas agree, but on either value, and not in the versions before it.
 
-**Test.** `Format1UpgradeTest`. `MergedRowsTest.aStoreThatTheSecondReleaseCompactedHasTheSameDefaults` is expected to fail.
-Two of the first's four cases fail with the fix taken out. The tester's script no longer shows the bug.
+**Cost.** Such a store comes from the log or an upgraded peer, so an upgrade of all servers at once leaves its partition unserved
+for that long. While servers of 0.2.0 run, an upgraded one behind them in line reads the log itself. If the log lacks a store's
+first records, its server serves but isn't ready until a push has moved the cut past them. A record that read with the newest
+defaults gets those that it began with.
+
+**Test.** `RefetchTest`, in place of `Format1UpgradeTest` and of an expected failure in `MergedRowsTest`.

@@ -40,11 +40,6 @@ final class Format1Upgrade {
 
     private StreamState state = StreamState.START;
     private boolean exact = true;
-    private boolean hasSets;
-    /** As in {@link StoredWrites#add}. */
-    private long run;
-
-    private int runSchemaId;
 
     /** The entry that holds the write at an offset. */
     private record Write(long offset, int segment, int position, int size) {}
@@ -53,7 +48,7 @@ final class Format1Upgrade {
         this.directory = directory;
     }
 
-    static void runIfNeeded(Path directory, int segmentBytes, boolean severalSchemas) {
+    static void runIfNeeded(Path directory, int segmentBytes) {
         Disk.delete(draft(directory));
         List<Path> files = Disk.openDirectory(directory);
         Path first = StreamFiles.newestByFrom(files).get(0L);
@@ -61,7 +56,7 @@ final class Format1Upgrade {
             files.stream().filter(Format1Upgrade::isFromEarlierTry).forEach(Disk::delete);
             Format1Upgrade upgrade = new Format1Upgrade(directory);
             try {
-                upgrade.run(segmentBytes, severalSchemas);
+                upgrade.run(segmentBytes);
             } finally {
                 upgrade.mappings.forEach(Mapping::close);
                 Disk.delete(draft(directory));
@@ -84,14 +79,12 @@ final class Format1Upgrade {
         return directory.resolve("upgrade.tmp");
     }
 
-    private void run(int segmentBytes, boolean severalSchemas) {
+    private void run(int segmentBytes) {
         Map<Long, Path> chain = StreamFiles.newestByFrom(Disk.openDirectory(directory));
         Path first = chain.get(0L);
         for (Path file = chain.remove(0L); file != null; file = chain.remove(state.position())) {
             read(file);
         }
-        // A set that compaction dropped may have started its record, under a schema with other defaults.
-        exact &= !(severalSchemas && hasSets && state.completeAt() > state.trim());
         if (first != null && !(exact && state.complete())) {
             LOG.warn("{} can't be rewritten exactly, so its stream will be fetched again", directory);
             Disk.delete(first);
@@ -136,7 +129,6 @@ final class Format1Upgrade {
         if (composed.hasPut() || composed.hasDelete()) {
             writes.add(new Write(composed.getWholeOffset(), mappings.size(), position, size));
         }
-        hasSets |= composed.getUpdatesCount() > 0;
         composed.getUpdatesList()
                 .forEach(update -> writes.add(new Write(update.getOffset(), mappings.size(), position, size)));
     }
@@ -183,11 +175,8 @@ final class Format1Upgrade {
                 StoredWrite write = StoredWrite.newBuilder()
                         .setDelta(delta.setOffset(offset))
                         .build();
-                if (update.getUpdates().getSchemaId() != runSchemaId) {
-                    runSchemaId = update.getUpdates().getSchemaId();
-                    run = offset;
-                }
-                StoredWrites.add(chunk, key, write, false, run);
+                // One run will do, since a store with sets of several schemas is fetched again.
+                StoredWrites.add(chunk, key, write, false, 0);
                 return;
             }
         }

@@ -69,12 +69,7 @@ public final class StreamStore implements AutoCloseable {
      * @param segmentBytes the most that a segment grows to, unless one chunk is larger
      */
     public static StreamStore open(Path directory, int segmentBytes) {
-        return open(directory, segmentBytes, false);
-    }
-
-    /** With {@code severalSchemas}, one in format 1 whose compaction may have dropped a set starts empty instead. */
-    public static StreamStore open(Path directory, int segmentBytes, boolean severalSchemas) {
-        Format1Upgrade.runIfNeeded(directory, segmentBytes, severalSchemas);
+        Format1Upgrade.runIfNeeded(directory, segmentBytes);
         return openUpTo(directory, segmentBytes, Long.MAX_VALUE);
     }
 

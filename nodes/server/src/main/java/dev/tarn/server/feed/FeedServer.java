@@ -134,6 +134,7 @@ public final class FeedServer {
         StreamFeed.Builder feed = StreamFeed.newBuilder()
                 .setFormat(FeedChunk.FORMAT)
                 .setPosition(replica.position())
+                .setExact(replica.exact())
                 .setServing(replica.view().serving())
                 .setIncomplete(!replica.stream().state().complete());
         Freshness freshness = replica.view().freshness();

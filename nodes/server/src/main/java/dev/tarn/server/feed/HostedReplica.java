@@ -51,6 +51,7 @@ final class HostedReplica {
     private volatile @Nullable StreamStore store;
 
     private volatile OptionalInt lossesAccepted = OptionalInt.empty();
+    private volatile boolean exact;
     private @Nullable RecordScreen screen;
     private List<Object> lastNews = List.of();
 
@@ -73,7 +74,8 @@ final class HostedReplica {
             }
             Path directory = host.disk().claimStream(id);
             lossesAccepted = host.disk().lossesAccepted(id, dataset);
-            store = StreamStore.open(directory, host.resources().sizes().segment(), dataset.getSchemasCount() > 1);
+            store = StreamStore.open(directory, host.resources().sizes().segment());
+            exact = Refetch.opensExact(this, store);
             return noted;
         };
         life.when(
@@ -100,6 +102,7 @@ final class HostedReplica {
         update(dataset);
         if (!halted()) {
             new StreamPuller(this, stream.feeding).start();
+            new Refetch(this, stream, host.nowMs()).start();
         }
     }
 
@@ -274,6 +277,16 @@ final class HostedReplica {
 
     void matchesLogAfter(int losses) {
         lossesAccepted = OptionalInt.of(losses);
+    }
+
+    /** See {@link Refetch}. */
+    boolean exact() {
+        return exact;
+    }
+
+    void becomeExact() {
+        exact = true;
+        advanced();
     }
 
     void caughtUpWithoutLog() {

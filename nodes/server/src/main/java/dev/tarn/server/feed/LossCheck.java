@@ -38,6 +38,17 @@ record LossCheck(HostedReplica replica) {
                         loop());
     }
 
+    /** Completes with whether the log has all records that the store was made from. */
+    CompletableFuture<Boolean> logHoldsAll() {
+        StreamState state = replica.stream().state();
+        return matchesLog(state)
+                .thenComposeAsync(
+                        matches -> matches
+                                ? read(state.trim()).thenApply(first -> first.offset() == state.trim())
+                                : completedFuture(false),
+                        loop());
+    }
+
     private CompletableFuture<Boolean> matchesLog(StreamState state) {
         if (state.position() <= state.trim()) {
             return completedFuture(true);

@@ -103,11 +103,14 @@ final class PeerReader {
         return lane.transport()
                 .call(address(), call, bulk ? Timing.BULK_TIMEOUT_MS : pollTimeoutMs)
                 .thenComposeAsync(
-                        reply -> store(Answer.of(address(), reply.getStreamFeed(), sentMs), lane),
+                        reply -> store(Answer.of(host, address(), reply.getStreamFeed(), sentMs), lane),
                         host.resources().loop());
     }
 
     private CompletableFuture<Step> store(Answer answer, Lane lane) {
+        if (!answer.feed().getExact() && Refetch.needsExactFeed(host)) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "Its stream was stored by an earlier release");
+        }
         if (answer.feed().getChunk().isEmpty()) {
             return CompletableFuture.completedFuture(new Step(answer, true));
         }

@@ -244,7 +244,9 @@ public final class Replicas {
     public boolean allServing() {
         return (controlKnown || host.logLost().get().isPresent())
                 && hosted.size() == assigned.size()
-                && hosted.values().stream().allMatch(replica -> replica.halted() || replica.servesCurrentVersion());
+                && hosted.values().stream()
+                        .allMatch(replica ->
+                                replica.halted() || (replica.servesCurrentVersion() && !Refetch.isPending(replica)));
     }
 
     /** Whether a replica that serves is falling behind its live stream. */

@@ -25,11 +25,12 @@ final class Survey {
 
     /** A peer's reply, with its freshness on this server's clock. */
     record Answer(String address, StreamFeed feed, long freshAsOfMs) {
-        static Answer of(String address, StreamFeed feed, long sentMs) {
-            // Its stream is of no use in another format, though its bases are.
-            StreamFeed usable = feed.getFormat() == FeedChunk.FORMAT
-                    ? feed
-                    : feed.toBuilder().setIncomplete(true).build();
+        static Answer of(Host host, String address, StreamFeed feed, long sentMs) {
+            // The stream of an earlier release is of no use, though its bases are.
+            StreamFeed usable =
+                    feed.getFormat() == FeedChunk.FORMAT && (feed.getExact() || !Refetch.needsExactFeed(host))
+                            ? feed
+                            : feed.toBuilder().setIncomplete(true).build();
             return new Answer(address, usable, feed.hasFreshMs() ? sentMs + feed.getFreshMs() : Freshness.NEVER);
         }
 
@@ -88,7 +89,7 @@ final class Survey {
                 .call(address, probe, TIMEOUT_MS)
                 .handleAsync(
                         (reply, failure) -> failure == null
-                                ? Optional.of(Answer.of(address, reply.getStreamFeed(), sentMs))
+                                ? Optional.of(Answer.of(host, address, reply.getStreamFeed(), sentMs))
                                 : Optional.empty(),
                         host.resources().loop());
     }

@@ -3,7 +3,6 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -13,10 +12,8 @@ import dev.tarn.records.StreamRecords;
 import dev.tarn.server.delta.Layers;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.work.Resources.Sizes;
-import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.Lookup.ColdPagePolicy;
-import dev.tarn.store.StoredWrites;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,26 +97,6 @@ class MergedRowsTest {
         replica.compact();
         assertThat(replica.stream.diskBytes()).isLessThan(500_000);
         assertThat(fields(replica, replica.serve(NOTHING), "credits")).containsExactly(100L);
-    }
-
-    /** That release let any set of the same schema and fields take an earlier one's place. */
-    @Test
-    @KnownBug(value = "W57", failsWith = "the default in the compacted store")
-    void aStoreThatTheSecondReleaseCompactedHasTheSameDefaults() {
-        BareReplica leader = replica();
-        leader.write(leader.under(1).set("k", Map.of("text", "first")));
-        leader.write(leader.under(2).set("k", Map.of("i", 1)));
-        leader.write(leader.under(1).set("k", Map.of("text", "last")));
-        FeedChunkBuilder compacted = new FeedChunkBuilder(0);
-        leader.stream.readFeed(0, 1 << 20).entries(StoredWrites.FOLDED).stream()
-                .skip(1)
-                .forEach(compacted::add);
-        BareReplica upgraded = replica();
-        upgraded.writer.write(compacted.finishDerived(3, 3));
-
-        assertThat(fields(upgraded, upgraded.serve(NOTHING), "credits"))
-                .as("the default in the compacted store")
-                .isEqualTo(fields(leader, leader.serve(NOTHING), "credits"));
     }
 
     @Test

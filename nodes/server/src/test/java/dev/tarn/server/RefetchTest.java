@@ -1,0 +1,167 @@
+package dev.tarn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.records.DatasetCodec;
+import dev.tarn.store.FeedChunkBuilder;
+import dev.tarn.store.StoredWrites;
+import dev.tarn.store.StreamState;
+import dev.tarn.store.StreamStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stores from which an earlier release has dropped the set that started a record. */
+class RefetchTest {
+    private static final String SCHEMA = """
+            {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
+              {"name": "x", "type": "int", "default": 0}, {"name": "y", "type": "int", "default": 0},
+              {"name": "credits", "type": "int", "default": %d}]}""";
+    private static final String KEY = Rig.keys(1).getFirst();
+
+    private Rig rig;
+    private long start;
+
+    @BeforeEach
+    void start(@TempDir Path dir) {
+        rig = new Rig(dir, DatasetSpec.newBuilder().addKeyColumns("id"));
+        rig.change(dataset -> dataset.addSchemas(SCHEMA.formatted(100)));
+        start = set(1, "x");
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    @Test
+    void allReplicasGetTheDefaultsOfThatSetAndFetchOnlyOnce() throws IOException {
+        writeUnderTwoSchemas();
+        for (TestServer server : rig.replicas()) {
+            asAnEarlierReleaseLeftIt(server);
+        }
+        rig.replicas().forEach(TestServer::start);
+        for (TestServer server : rig.replicas()) {
+            rig.loop.runUntil(30_000, server::ready);
+            assertThat(credits(server)).as("once %s is ready", server).isEqualTo(100);
+        }
+
+        assertRestartKeepsStore(rig.server("w"));
+    }
+
+    @Test
+    void noReplicaCopiesSuchAStore() throws IOException {
+        writeUnderTwoSchemas();
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        asAnEarlierReleaseLeftIt(a);
+        rig.controllerUp = false;
+        a.start();
+        rig.awaitServing("a");
+        assertThat(credits(a)).isEqualTo(0);
+
+        TestServer b = rig.server("b");
+        MoreFiles.deleteRecursively(streamDir(b), RecursiveDeleteOption.ALLOW_INSECURE);
+        b.start();
+        rig.awaitServing("b");
+        assertThat(credits(b)).isEqualTo(100);
+    }
+
+    @Test
+    void theOnlyCopyOfALostRecordIsKept() throws IOException {
+        writeUnderTwoSchemas();
+        long lost = set(2, "credits");
+        rig.loop.runFor(1_000);
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        asAnEarlierReleaseLeftIt(a);
+        rig.memory.truncate(Rig.STREAM, 0, lost);
+        a.setLogAway(true);
+        a.start();
+        rig.loop.runFor(3_000);
+        a.setLogAway(false);
+        rig.loop.runFor(10_000);
+
+        assertThat(credits(a)).isEqualTo(7);
+    }
+
+    @Test
+    void soIsAStoreWhoseFirstRecordsTheLogLacks() throws IOException {
+        writeUnderTwoSchemas();
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        asAnEarlierReleaseLeftIt(a);
+        rig.await(rig.log.trim(Rig.STREAM, List.of(start + 1, 0L)));
+        a.start();
+        rig.loop.runFor(10_000);
+
+        assertThat(credits(a)).isEqualTo(0);
+    }
+
+    @Test
+    void aStoreOfOneSchemaStays() throws IOException {
+        set(1, "x");
+        rig.loop.runFor(1_000);
+        TestServer w = rig.server("w");
+        asAnEarlierReleaseLeftIt(w);
+
+        assertRestartKeepsStore(w);
+    }
+
+    private void assertRestartKeepsStore(TestServer server) throws IOException {
+        server.stop();
+        Path witness = Files.createFile(streamDir(server).resolve("witness"));
+        server.start();
+        rig.loop.runUntil(30_000, server::ready);
+        assertThat(witness).exists();
+        assertThat(credits(server)).isEqualTo(100);
+    }
+
+    private void writeUnderTwoSchemas() {
+        rig.change(dataset -> dataset.addSchemas(SCHEMA.formatted(0)));
+        set(2, "y");
+        set(1, "x");
+        rig.loop.runFor(10_000);
+    }
+
+    private long set(int schemaId, String field) {
+        DatasetCodec codec = DatasetCodec.of(rig.dataset());
+        return rig.append(Rig.record(KEY)
+                .setSchemaFingerprint(codec.schemas().fingerprint(schemaId))
+                .setSet(codec.updates().fromJava(Map.of(field, 7)).toBuilder().setSchemaId(schemaId)));
+    }
+
+    private Object credits(TestServer server) {
+        return DatasetCodec.of(rig.dataset())
+                .values()
+                .toRecord(server.bytes(0, KEY))
+                .get("credits");
+    }
+
+    /** Without the first set, and without this release's notes and deltas. */
+    private static void asAnEarlierReleaseLeftIt(TestServer server) throws IOException {
+        server.stop();
+        Path dir = streamDir(server);
+        FeedChunkBuilder compacted = new FeedChunkBuilder(0);
+        StreamStore whole = StreamStore.open(dir, 1 << 20);
+        whole.readFeed(0, 1 << 20).entries(StoredWrites.FOLDED).stream().skip(1).forEach(compacted::add);
+        StreamState end = whole.state();
+        whole.delete();
+        try (StreamStore store = StreamStore.open(dir, 1 << 20)) {
+            store.apply(compacted.finish(end.position(), end.epoch(), end.clock()));
+        }
+    }
+
+    private static Path streamDir(TestServer server) {
+        return Path.of(server.node.dir(), "replicas", "%016x-0".formatted(Rig.DATASET), "stream");
+    }
+}
