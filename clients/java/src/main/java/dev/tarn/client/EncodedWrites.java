@@ -111,8 +111,9 @@ final class EncodedWrites {
         }
         StreamRecords.validate(record, codec, Origin.NEW);
         checkOrder(record);
-        OptionalInt schemaId = StreamRecords.schemaId(record, codec);
-        return schemaId.isPresent() ? withFingerprint(record, schemaId.getAsInt()) : record;
+        StreamRecord sent = StreamRecords.withNewestTies(record, codec);
+        OptionalInt schemaId = StreamRecords.schemaId(sent, codec);
+        return schemaId.isPresent() ? withFingerprint(sent, schemaId.getAsInt()) : sent;
     }
 
     /** Replicas apply a write that has no order, which would let an old event overwrite a new one. */

@@ -1,6 +1,7 @@
 package dev.tarn.records;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -55,29 +56,39 @@ public final class OrderColumn {
         return read(field.schema(), in);
     }
 
-    /** Whether the whole value's schema has a second column for ties. */
-    public boolean breaksTies(ByteBuffer value) {
-        return second(value) != null;
+    /** Whether the schema has a second column for ties. */
+    public boolean breaksTies(int schemaId) {
+        return second(schemaId) != null;
     }
 
-    /** Whether two whole values have one order, and the first is lower in the second column, which both must have. */
-    public boolean losesTie(ByteBuffer value, ByteBuffer other) {
-        String second = second(value);
-        if (second == null) {
-            return false;
-        }
-        // The other may be from before the schema named that column.
-        OrderColumn column = new OrderColumn(schemas, second);
-        OptionalLong own = column.ofValue(value);
-        OptionalLong others = column.ofValue(other);
+    /** Whether the newest schema settles ties otherwise than the earlier one of this whole value. */
+    boolean hasOutdatedTies(ByteBuffer value) {
+        int own = ValueCodec.schemaId(value);
+        return own < schemas.currentId() && !Objects.equals(second(own), second(schemas.currentId()));
+    }
+
+    /** Whether two whole values have one order, and the first is lower in the schema's second column, which both must have. */
+    public boolean losesTie(int schemaId, ByteBuffer value, ByteBuffer other) {
+        OptionalLong own = ofSecond(schemaId, value);
+        OptionalLong others = ofSecond(schemaId, other);
         return own.isPresent()
                 && others.isPresent()
                 && own.getAsLong() < others.getAsLong()
                 && ofValue(value).equals(ofValue(other));
     }
 
-    private @Nullable String second(ByteBuffer value) {
-        Schema.Field field = schemas.value(ValueCodec.schemaId(value)).getField(name);
+    /** The value's own schema may have that column under another name. */
+    private OptionalLong ofSecond(int schemaId, ByteBuffer value) {
+        Schema naming = schemas.value(schemaId);
+        String second = second(schemaId);
+        Schema.Field named = second == null ? null : naming.getField(second);
+        Schema.Field own =
+                named == null ? null : Names.counterpart(naming, named, schemas.value(ValueCodec.schemaId(value)));
+        return own == null ? OptionalLong.empty() : new OrderColumn(schemas, own.name()).ofValue(value);
+    }
+
+    private @Nullable String second(int schemaId) {
+        Schema.Field field = schemas.value(schemaId).getField(name);
         return field == null ? null : field.getProp(TIES);
     }
 

@@ -27,20 +27,23 @@ public final class StreamRecords {
 
     /** The lowest that can say what the record does, which is the one that it must state. */
     public static int formatOf(StreamRecordOrBuilder record) {
-        if (record.getIfPresent() || record.hasRestored()) {
+        if (record.getIfPresent() || record.hasRestored() || record.getTiesSchemaId() != 0) {
             return 3;
         }
         boolean merges = record.hasAdd() || record.hasAppend() || record.hasEventMs() || record.hasOrder();
         return merges || record.getPacked() || !record.getIdBytes().isEmpty() ? 2 : 1;
     }
 
-    /** The schema that a write names, if any. */
+    /** The highest schema that a write names, if any. */
     public static OptionalInt schemaId(StreamRecord record, DatasetCodec codec) {
         if (codec.isBytes() || record.hasDelete()) {
             return OptionalInt.empty();
         }
         if (record.hasRestored()) {
             return RestoredDeltas.highestSchemaId(record.getRestored().getDelta(), codec);
+        }
+        if (record.getTiesSchemaId() != 0) {
+            return OptionalInt.of(record.getTiesSchemaId());
         }
         int headAt = record.getPacked()
                 ? Math.min(PackedValues.HEAD_AT, record.getPut().size())
@@ -49,6 +52,16 @@ public final class StreamRecords {
                 record.hasPut()
                         ? ValueCodec.schemaId(record.getPut().substring(headAt).asReadOnlyByteBuffer())
                         : fields(record).getSchemaId());
+    }
+
+    /** A sound write, which if it is a put settles its ties as the newest schema says, whichever it is encoded under. */
+    public static StreamRecord withNewestTies(StreamRecord record, DatasetCodec codec) {
+        if (!record.hasPut() || !codec.isOrdered() || !codec.orderColumn().hasOutdatedTies(row(record))) {
+            return record;
+        }
+        StreamRecord.Builder marked =
+                record.toBuilder().setTiesSchemaId(codec.schemas().currentId());
+        return marked.setFormat(formatOf(marked)).build();
     }
 
     /** The record for a piece of what a backup has of a key. Throws if replicas would skip it. */
@@ -96,6 +109,12 @@ public final class StreamRecords {
             throw new Misfit("Only a set can depend on its key's presence");
         }
         ByteBuffer row = row(record);
+        if (record.getTiesSchemaId() != 0) {
+            if (!record.hasPut() || !codec.isOrdered() || record.getTiesSchemaId() <= ValueCodec.schemaId(row)) {
+                throw new Misfit("Only an ordered put can settle its ties by a later schema");
+            }
+            codec.schemas().value(record.getTiesSchemaId());
+        }
         switch (record.getChangeCase()) {
             case PUT -> codec.values().validate(row, origin);
             case SET -> codec.updates().validate(record.getSet(), origin);

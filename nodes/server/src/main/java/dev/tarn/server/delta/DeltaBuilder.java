@@ -3,7 +3,6 @@ package dev.tarn.server.delta;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
-import dev.tarn.proto.Part;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.records.Totals;
 import dev.tarn.store.StoredWrites;
@@ -24,7 +23,7 @@ final class DeltaBuilder {
     private final Delta start;
     private final Supplier<OptionalLong> pushedOrder;
     private final BooleanSupplier pushed;
-    private final BiPredicate<Part, Delta> losesTie;
+    private final BiPredicate<StoredWrite, Delta> losesTie;
 
     /**
      * @param pushed whether the key has a pushed row
@@ -35,7 +34,7 @@ final class DeltaBuilder {
             Delta start,
             BooleanSupplier pushed,
             Supplier<OptionalLong> pushedOrder,
-            BiPredicate<Part, Delta> losesTie) {
+            BiPredicate<StoredWrite, Delta> losesTie) {
         this.losesTie = losesTie;
         this.pushed = pushed;
         this.pushedOrder = pushedOrder;
@@ -78,7 +77,7 @@ final class DeltaBuilder {
             return false;
         }
         boolean ties = write.hasOrder() && order.equals(OptionalLong.of(write.getOrder()));
-        if (ties && write.hasRow() && losesTie.test(write.getRow(), row)) {
+        if (ties && write.hasRow() && losesTie.test(stored, row)) {
             return false;
         }
         boolean streamed = row.hasRow() || (!expired && !changes.isEmpty());

@@ -200,16 +200,17 @@ final class DeltaDraft {
         return pushed == null ? OptionalLong.empty() : orderOf(ByteBuffer.wrap(pushed));
     }
 
-    private boolean losesTie(byte[] key, Part put, Delta before) {
+    private boolean losesTie(byte[] key, StoredWrite put, Delta before) {
         OrderColumn order = rules.order();
-        ByteBuffer row = unpacked(put);
-        if (order == null || !order.breaksTies(known(row))) {
+        ByteBuffer row = unpacked(put.getDelta().getRow());
+        int schemaId = Math.max(put.getTiesSchemaId(), ValueCodec.schemaId(row));
+        if (order == null || !order.breaksTies(FieldChanges.known(schemaId, rules.codec()))) {
             return false;
         }
         byte[] other = before.hasRow()
                 ? PackedValues.unpack(reader.load(key, before.getRow()).toByteArray())
                 : before.getHidesBase() ? null : reader.pushedRow(key);
-        return other != null && order.losesTie(row, known(ByteBuffer.wrap(other)));
+        return other != null && order.losesTie(schemaId, row, known(ByteBuffer.wrap(other)));
     }
 
     private ByteBuffer known(ByteBuffer row) {

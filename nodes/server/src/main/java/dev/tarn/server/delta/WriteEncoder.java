@@ -55,7 +55,8 @@ public final class WriteEncoder {
         } else if (ordered || !(record.hasPut() || record.hasDelete())) {
             StoredWrite.Builder write = StoredWrite.newBuilder()
                     .setMerges(record.hasAdd() || record.hasAppend())
-                    .setIfPresent(record.getIfPresent());
+                    .setIfPresent(record.getIfPresent())
+                    .setTiesSchemaId(record.getTiesSchemaId());
             Delta.Builder delta = delta(record).setOffset(offset);
             if (ordered) {
                 // A write without one is applied, and leaves the row's as it is.

@@ -66,7 +66,10 @@ final class BareReplica implements AutoCloseable {
 
     record Writes(Dataset known) {
         StreamRecord.Builder put(String key, Map<String, ?> row) {
-            return record(key).setPut(ByteString.copyFrom(codec().values().fromJava(row)));
+            StreamRecord put = record(key)
+                    .setPut(ByteString.copyFrom(codec().values().fromJava(row)))
+                    .build();
+            return StreamRecords.withNewestTies(put, codec()).toBuilder();
         }
 
         StreamRecord.Builder delete(String key) {

@@ -2,7 +2,6 @@ package dev.tarn.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.server.delta.Layers;
@@ -22,6 +21,7 @@ class TiesTest {
             {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
               {"name": "t", "type": "long"%s}, {"name": "made", "type": ["null", "long"], "default": null},
               {"name": "text", "type": "string"}]}""";
+    private static final String TIES = ", \"tarn.ties\": \"made\"";
 
     @TempDir
     Path dir;
@@ -29,16 +29,8 @@ class TiesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 100_000})
     void theRowThatWasMadeLastStays(int padding) {
-        Dataset dataset = Dataset.newBuilder()
-                .setSpec(DatasetSpec.newBuilder()
-                        .addKeyColumns("id")
-                        .setPartitions(1)
-                        .setOrderBy("t"))
-                .addSchemas(SCHEMA.formatted(", \"tarn.ties\": \"made\""))
-                .addSchemas(SCHEMA.formatted(""))
-                .build();
         String text = "x".repeat(padding);
-        try (BareReplica replica = new BareReplica(dir, dataset, Sizes.DEFAULT)) {
+        try (BareReplica replica = replica(SCHEMA.formatted(TIES), SCHEMA.formatted(""))) {
             BareReplica.Writes writes = replica.under(1);
             Layers version = replica.serve(replica.push(Map.of("pushed", row(5, 2, text))));
             replica.write(
@@ -66,24 +58,41 @@ class TiesTest {
     }
 
     @Test
-    @KnownBug(value = "W60", failsWith = "the row after a late put under an earlier schema")
-    void aPutUnderASchemaFromBeforeThePropertyLosesItsTieToo() {
+    void aPutThatNamesARemovedFieldSettlesItsTiesByTheNewestSchema() {
+        String earlier = SCHEMA.replace("]}", ", {\"name\": \"gone\", \"type\": \"long\", \"default\": 0}]}");
+        Map<String, ?> first = Map.of("t", 5, "made", 1, "text", "", "gone", 1);
+        Map<String, ?> second = Map.of("t", 5, "made", 2, "text", "", "gone", 1);
+        try (BareReplica replica = replica(earlier.formatted(""), SCHEMA.formatted(TIES))) {
+            Layers version = replica.serve(replica.push(Map.of("pushed", second)));
+            BareReplica.Writes writes = replica.under(2);
+            replica.write(writes.put("newest", row(5, 2, "")), writes.put("earlier", second));
+            for (String key : List.of("pushed", "newest", "earlier")) {
+                replica.write(writes.put(key, first));
+                assertThat(replica.read(version, key).get("made")).as(key).isEqualTo(2L);
+            }
+        }
+    }
+
+    @Test
+    void theSecondColumnIsFoundUnderAnEarlierName() {
+        String renamed = SCHEMA.replace("\"made\"", "\"created\", \"aliases\": [\"made\"]");
+        try (BareReplica replica =
+                replica(SCHEMA.formatted(TIES), renamed.formatted(TIES.replace("made", "created")))) {
+            Layers version = replica.serve(replica.push(Map.of("k", row(5, 2, ""))));
+            replica.write(replica.under(2).put("k", row(5, 1, "")));
+            assertThat(replica.read(version, "k").get("created")).isEqualTo(2L);
+        }
+    }
+
+    private BareReplica replica(String... schemas) {
         Dataset dataset = Dataset.newBuilder()
                 .setSpec(DatasetSpec.newBuilder()
                         .addKeyColumns("id")
                         .setPartitions(1)
                         .setOrderBy("t"))
-                .addSchemas(SCHEMA.formatted(""))
-                .addSchemas(SCHEMA.formatted(", \"tarn.ties\": \"made\""))
+                .addAllSchemas(List.of(schemas))
                 .build();
-        try (BareReplica replica = new BareReplica(dir, dataset, Sizes.DEFAULT)) {
-            Layers version = replica.serve(replica.push(Map.of("other", row(1, 1, ""))));
-            replica.write(
-                    replica.under(2).put("k", row(5, 2, "")), replica.under(1).put("k", row(5, 1, "")));
-            assertThat(replica.read(version, "k").get("made"))
-                    .as("the row after a late put under an earlier schema")
-                    .isEqualTo(2L);
-        }
+        return new BareReplica(dir, dataset, Sizes.DEFAULT);
     }
 
     private static Map<String, ?> row(long t, long made, String text) {
