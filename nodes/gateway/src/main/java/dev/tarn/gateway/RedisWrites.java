@@ -7,8 +7,10 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.Write;
 import dev.tarn.gateway.RedisRead.Found;
+import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
+import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Names;
@@ -17,11 +19,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the writes of one Redis connection, in its sessions. */
 record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop) {
@@ -89,10 +93,40 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
         List<String> names =
                 command.from(1).stream().map(RedisCommand::text).distinct().toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
-        return new RedisReads(datasets, sessions)
-                .run(List.of(new RedisRead(List.of(key), null, List::getFirst)))
+        return read(key, null)
                 .thenComposeAsync(
-                        results -> clearFields(command, key, names, (Found) results.getFirst(), ageMs), eventLoop);
+                        found -> found.isPresent()
+                                ? clearFields(command, key, names, found.get(), ageMs)
+                                : clearFieldsOfLargeRow(key, names),
+                        eventLoop);
+    }
+
+    /** Empty if it is too large to be read. */
+    private CompletableFuture<Optional<Found>> read(RedisKey key, @Nullable View view) {
+        return new RedisReads(datasets, sessions)
+                .run(List.of(new RedisRead(List.of(key), view, List::getFirst)))
+                .thenApply(results -> Optional.of((Found) results.getFirst()))
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() == ErrorCode.TOO_LARGE
+                        ? completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Counts its fields one by one. One that is itself too large to be read has a value. */
+    private CompletableFuture<Object> clearFieldsOfLargeRow(RedisKey key, List<String> names) {
+        List<String> known = fieldsOf(
+                DatasetCodec.of(datasets.known(key.dataset())).schemas().newestValue(), names);
+        CompletableFuture<Long> present = completedFuture(0L);
+        for (String name : known) {
+            present = present.thenComposeAsync(
+                    count -> read(key, new View.Fields(List.of(name)))
+                            .thenApply(field -> field.map(RedisRead::fields)
+                                            .filter(Map::isEmpty)
+                                            .isPresent()
+                                    ? count
+                                    : count + 1),
+                    eventLoop);
+        }
+        return present.thenComposeAsync(count -> clear(key, known, count), eventLoop);
     }
 
     private CompletableFuture<Object> clearFields(
@@ -105,15 +139,23 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
         if (absent && (found.isBytes() || PushSchemas.newestShown(found.result().dataset()) == 0)) {
             return completedFuture(0);
         }
-        List<String> known = names.stream()
-                .map(name -> Names.find(found.reader().schema(), name))
+        List<String> known = fieldsOf(found.reader().schema(), names);
+        long present = absent
+                ? 0
+                : known.stream().filter(RedisRead.fields(found)::containsKey).count();
+        return clear(key, known, present);
+    }
+
+    private static List<String> fieldsOf(Schema value, List<String> names) {
+        return names.stream()
+                .map(name -> Names.find(value, name))
                 .filter(Objects::nonNull)
                 .map(Schema.Field::name)
                 .distinct()
                 .toList();
-        long present = absent
-                ? 0
-                : known.stream().filter(RedisRead.fields(found)::containsKey).count();
+    }
+
+    private CompletableFuture<Object> clear(RedisKey key, List<String> known, long present) {
         Map<String, ?> nulls = Maps.toMap(known, name -> NullNode.getInstance());
         return known.isEmpty()
                 ? completedFuture(0)

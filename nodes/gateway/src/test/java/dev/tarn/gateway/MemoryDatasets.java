@@ -45,6 +45,7 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     volatile ErrorCode failure;
+    volatile int maxValueBytes = Integer.MAX_VALUE;
     /** Asked once for each batch-get. */
     volatile LongSupplier version = () -> 2;
 
@@ -92,6 +93,9 @@ final class MemoryDatasets implements Datasets, Catalog {
         for (byte[] key : keys.apply(codec.keys())) {
             byte[] value = shown.get(List.of(name, ByteString.copyFrom(key)));
             found.add(value == null || function == null ? value : function.apply(ByteBuffer.wrap(value)));
+        }
+        if (found.stream().anyMatch(value -> value != null && value.length > maxValueBytes)) {
+            throw new TarnException(ErrorCode.TOO_LARGE, "A row is too large");
         }
         batchSizes.add(found.size());
         return new ReadResult<>(found, version.getAsLong(), 40, datasets.get(name));

@@ -30,6 +30,25 @@ class RedisAnswersTest {
     }
 
     @Test
+    void theFieldsOfARowThatIsTooLargeToReadCanBeCleared() throws IOException {
+        String field = "{'name':'%s','type':['null','string'],'default':null}";
+        gateway.datasets.putDataset(
+                "d",
+                String.join(
+                        ",",
+                        field.formatted("big"),
+                        field.formatted("small"),
+                        field.formatted("unset"),
+                        field.formatted("kept")));
+        gateway.redis("HSET d:1 big " + "x".repeat(200) + " small a kept b\n");
+        gateway.datasets.maxValueBytes = 100;
+
+        assertThat(gateway.redis("HDEL d:1 small unset unknown\n")).isEqualTo(":1");
+        assertThat(gateway.redis("HDEL d:1 big small\n")).isEqualTo(":1");
+        assertThat(gateway.redis("HLEN d:1\n")).isEqualTo(":1");
+    }
+
+    @Test
     void aTransactionWithAScoreReadsOneVersion() throws IOException {
         assertThat(gateway.redis("HSET members:1 connections 4 embedding [1,2]\n"))
                 .isEqualTo(":2");
