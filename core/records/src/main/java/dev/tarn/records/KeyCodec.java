@@ -267,7 +267,8 @@ public final class KeyCodec {
         if (Kind.of(type) == Kind.BOOLEAN) {
             return JsonNodeFactory.instance.booleanNode(Boolean.parseBoolean(part));
         }
-        Long number = isCount(Kind.of(type)) ? Longs.tryParse(part) : null;
+        // Any dataset may hold durations that release 0.1.0 spelled as counts.
+        Long number = Kind.of(type).isInteger() || Kind.of(type) == Kind.DURATION ? Longs.tryParse(part) : null;
         return number == null ? TextNode.valueOf(part) : LongNode.valueOf(number);
     }
 

@@ -54,6 +54,9 @@ class ReleasedKeysTest {
         fold(ControlFold.RAISE_FORMAT);
 
         assertThat(key("old", 60_000L)).isEqualTo("PT1M");
+        assertThat(keys("old").toJson("60000".getBytes(UTF_8)).longValue())
+                .as("a key of the first release in an export")
+                .isEqualTo(60_000);
     }
 
     @Test
