@@ -2,6 +2,7 @@ package dev.tarn.push;
 
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
+import dev.tarn.proto.LogFault;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.RowPage;
@@ -25,8 +26,12 @@ final class OrderedDeletes {
     private final TarnClient client;
     private final Dataset dataset;
     private final Push push;
+    private final boolean confirmed;
+    /** A partition has been given up, so the replicas of the others have had their time too. */
+    private volatile boolean waitedOut;
 
-    private OrderedDeletes(TarnClient client, Dataset dataset, Push push) {
+    private OrderedDeletes(TarnClient client, Dataset dataset, Push push, boolean confirmed) {
+        this.confirmed = confirmed;
         this.client = client;
         this.dataset = dataset;
         this.push = push;
@@ -40,7 +45,7 @@ final class OrderedDeletes {
             return CompletableFuture.completedFuture(seal);
         }
         OrderedDeletes deletes = new OrderedDeletes(
-                client, dataset, States.push(dataset, seal.getPushId()).orElseThrow());
+                client, dataset, States.push(dataset, seal.getPushId()).orElseThrow(), seal.getConfirmed());
         List<CompletableFuture<RowPage>> parts = new ArrayList<>();
         for (int i = 0; i < dataset.getSpec().getPartitions(); i++) {
             int partition = i;
@@ -91,6 +96,12 @@ final class OrderedDeletes {
                             ? new TarnException(
                                     ErrorCode.CONFLICT, "The dataset's log has lost records. See `tarn status`")
                             : TarnException.from(thrown);
+                    if (confirmed && (round == ROUNDS || waitedOut) && mayBeLost(cause, now)) {
+                        waitedOut = true;
+                        return CompletableFuture.completedFuture(RowPage.newBuilder()
+                                .setPosition(push.getCut(partition))
+                                .build());
+                    }
                     requireAnotherRound(cause, now, round);
                     // A wait that nothing ends is the pause, so this needs no clock of its own.
                     return client.admin()
@@ -101,6 +112,11 @@ final class OrderedDeletes {
                 .thenCompose(Function.identity());
     }
 
+    /** Whether no replica gives a version that the log can't rebuild either. */
+    private static boolean mayBeLost(TarnException cause, Dataset now) {
+        return cause.code() == ErrorCode.UNAVAILABLE && now.getLogFault().getKind() == LogFault.Kind.RECORDS_MISSING;
+    }
+
     private void requireAnotherRound(TarnException cause, Dataset now, int round) {
         if (round == ROUNDS
                 || cause.code() == ErrorCode.FORBIDDEN
@@ -108,7 +124,10 @@ final class OrderedDeletes {
                 || States.push(now, push.getId()).filter(States::running).isEmpty()) {
             throw new TarnException(
                     cause.code() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : cause.code(),
-                    "The push can't take over the dataset's ordered deletes. " + cause.getMessage(),
+                    "The push can't take over the dataset's ordered deletes. " + cause.getMessage()
+                            + (mayBeLost(cause, now)
+                                    ? ". The log has lost part of the served version. If the servers have too, add --confirm, or in Spark the option confirm, to push without those deletes"
+                                    : ""),
                     cause);
         }
     }

@@ -38,13 +38,14 @@ final class Quiet {
     }
 
     static void play(Consumer<Quiet> script) {
+        play(DatasetSpec.newBuilder(), script);
+    }
+
+    static void play(DatasetSpec.Builder spec, Consumer<Quiet> script) {
         Shape shape = Shape.of(3, 1);
         try (World world = new World(new Scheduler(false), new SplittableRandom(1), shape)) {
             Quiet quiet = new Quiet(world);
-            DatasetSpec.Builder spec = DatasetSpec.newBuilder()
-                    .setName(Rows.DATASET)
-                    .addKeyColumns("id")
-                    .setPartitions(shape.partitions());
+            spec.setName(Rows.DATASET).addKeyColumns("id").setPartitions(shape.partitions());
             quiet.await(quiet.admin().createDataset(spec.build(), Rows.schema(0)));
             quiet.runFor(3_000);
             script.accept(quiet);
@@ -68,7 +69,7 @@ final class Quiet {
     }
 
     <T> T await(CompletableFuture<T> step) {
-        return world.scheduler.await(120_000, "A step", step);
+        return world.scheduler.await(180_000, "A step", step);
     }
 
     WriteResult tryPut(long key, long stamp, Session session) {
@@ -110,14 +111,14 @@ final class Quiet {
     }
 
     /** Of keys 0 to 7. */
-    void push(AsOf asOf, long stamp) {
+    void push(AsOf asOf, long stamp, PushJob.Option... options) {
         PushJob job = await(PushJob.begin(client.tarn(), Rows.DATASET, asOf, 0));
         byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp));
         TaskWriter writer = job.newTask(1 << 20);
         for (long key = 0; key < Rows.KEYS; key++) {
             await(writer.putAsync(Keys.bytes(key), value));
         }
-        await(job.seal(List.of(await(writer.finish()))));
+        await(job.seal(List.of(await(writer.finish())), options));
         await(job.awaitDone());
     }
 

@@ -1,0 +1,37 @@
+package dev.tarn.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tarn.client.ReadOptions;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.control.States;
+import dev.tarn.push.AsOf;
+import dev.tarn.push.PushJob;
+import org.junit.jupiter.api.Test;
+
+/** Both the log and all servers have lost the served push of an ordered dataset, and with it its remembered deletes. */
+class LostVersionTest {
+    @Test
+    void aConfirmedPushTakesItsPlace() {
+        Quiet.play(DatasetSpec.newBuilder().setOrderBy("whole"), quiet -> {
+            quiet.put(1, 10);
+            quiet.push(AsOf.NOW, 1_000);
+            long pushId = States.currentVersion(quiet.dataset()).getPushId();
+            quiet.world.servers.forEach(SimNode::crash);
+            quiet.await(
+                    quiet.world.log.memory().delete(Topic.batch(quiet.dataset().getId(), pushId)));
+            for (SimServer server : quiet.world.servers) {
+                server.disk.suffer(SimDisk.Fate.EMPTY);
+                server.start();
+            }
+            quiet.runFor(10_000);
+
+            assertThatThrownBy(() -> quiet.push(AsOf.NOW, 2_000)).hasStackTraceContaining("--confirm");
+            quiet.push(AsOf.NOW, 3_000, PushJob.Option.CONFIRM);
+            quiet.runFor(5_000);
+            assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(3_000);
+        });
+    }
+}
