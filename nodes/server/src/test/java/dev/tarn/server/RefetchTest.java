@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.FeedChunkBuilder;
 import dev.tarn.store.StoredWrites;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stores from which an earlier release has dropped the set that started a record. */
+/** Stores from which an earlier release has left out the set that started a record. */
 class RefetchTest {
     private static final String SCHEMA = """
             {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
@@ -64,10 +65,10 @@ class RefetchTest {
         rig.replicas().forEach(TestServer::stop);
         TestServer a = rig.server("a");
         asAnEarlierReleaseLeftIt(a);
-        rig.controllerUp = false;
+        a.setLogAway(true);
         a.start();
-        rig.awaitServing("a");
-        assertThat(credits(a)).isEqualTo(0);
+        rig.loop.runFor(3_000);
+        assertThat(a.read(0, KEY).outcomes()[0]).isEqualTo(Outcome.NOT_SERVING);
 
         TestServer b = rig.server("b");
         MoreFiles.deleteRecursively(streamDir(b), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -115,6 +116,23 @@ class RefetchTest {
         asAnEarlierReleaseLeftIt(w);
 
         assertRestartKeepsStore(w);
+    }
+
+    @Test
+    void butNotOneWhoseServerWasUpgradedAfterTheClusterAndNoReadSeesIt() throws IOException {
+        rig.raiseFormat();
+        set(1, "y");
+        rig.loop.runFor(10_000);
+        TestServer c = rig.server("c");
+        asAnEarlierReleaseLeftIt(c);
+        c.setLogAway(true);
+        c.start();
+        rig.loop.runFor(3_000);
+        assertThat(c.read(0, KEY).outcomes()[0]).isEqualTo(Outcome.NOT_SERVING);
+
+        c.setLogAway(false);
+        rig.awaitServing("c");
+        assertThat(c.bytes(0, KEY)).isEqualTo(rig.server("a").bytes(0, KEY));
     }
 
     private void assertRestartKeepsStore(TestServer server) throws IOException {

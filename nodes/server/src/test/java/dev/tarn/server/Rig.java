@@ -154,6 +154,11 @@ final class Rig implements AutoCloseable {
         publish();
     }
 
+    void raiseFormat() {
+        state.setLogId(1).setFoundedOffset(state.getNextOffset()).setRaisedFormat(3);
+        publish();
+    }
+
     /** Adds a dataset that is placed as the first one is, and returns its stream. */
     Topic addDataset(long id) {
         await(log.create(Topic.stream(id), 2));

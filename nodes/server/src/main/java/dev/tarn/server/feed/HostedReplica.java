@@ -101,8 +101,7 @@ final class HostedReplica {
         }
         update(dataset);
         if (!halted()) {
-            new StreamPuller(this, stream.feeding).start();
-            new Refetch(this, stream, host.nowMs()).start();
+            new Refetch(this, stream.feeding).start();
         }
     }
 

@@ -44,7 +44,8 @@ record LossCheck(HostedReplica replica) {
         return matchesLog(state)
                 .thenComposeAsync(
                         matches -> matches
-                                ? read(state.trim()).thenApply(first -> first.offset() == state.trim())
+                                ? read(state.trim())
+                                        .handle((first, failure) -> failure == null && first.offset() == state.trim())
                                 : completedFuture(false),
                         loop());
     }

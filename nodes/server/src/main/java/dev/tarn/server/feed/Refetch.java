@@ -4,27 +4,42 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.control.States;
-import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.work.Activity;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry.Kind;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Earlier releases drop the set that started a record, whose schema gives its defaults, each replica at its own time. A
- * stream store is <em>exact</em> if it can't lack such a set, and has a note that says so. Any other is fetched again
- * from the log or an exact peer, once it is clear that it is not the only copy.
+ * Replaces a stream store from which an earlier release may have left writes out. Those releases drop the set that
+ * started a record, whose schema gives its defaults. And a server of theirs that runs on in a cluster of format 3 skips
+ * the records of that format.
+ *
+ * <p>A store that is known to lack neither is <em>exact</em>, and has a note that says so. Any other is fetched again from
+ * the log or an exact peer. It is fed, and so served, only if that can't be done, as when it may be the only copy.
  */
-record Refetch(HostedReplica replica, HostedStream stream, long openedMs) {
+final class Refetch {
     private static final Logger LOG = LoggerFactory.getLogger(Refetch.class);
     private static final String NOTE = "exact";
     private static final long WAIT_MS = 100;
     private static final long RETRY_MS = 1_000;
+
+    private final HostedReplica replica;
+    private final Host host;
+    private final Activity activity;
+    private boolean fed;
+
+    Refetch(HostedReplica replica, Activity activity) {
+        this.replica = replica;
+        this.activity = activity;
+        host = replica.host();
+    }
 
     /** An embedded reader can't turn to the log, so it takes any feed until all servers are upgraded. */
     static boolean needsExactFeed(Host host) {
@@ -42,7 +57,7 @@ record Refetch(HostedReplica replica, HostedStream stream, long openedMs) {
         if (Files.exists(note(replica))) {
             return true;
         }
-        boolean exact = needsExactFeed(replica.host()) && !hasSets(store, replica.dataset());
+        boolean exact = needsExactFeed(replica.host()) && isEmpty(store);
         if (exact) {
             writeNote(replica);
         }
@@ -60,41 +75,64 @@ record Refetch(HostedReplica replica, HostedStream stream, long openedMs) {
                 < end;
     }
 
-    /** Runs until the store is exact, or the replica has halted or dropped it. */
+    private static boolean isEmpty(StreamStore store) {
+        return store.state().position() <= store.state().trim();
+    }
+
+    /** Starts the store's feed when that is safe. Runs until it is exact, or the replica has halted or dropped it. */
     void start() {
+        if (!isPending(replica)) {
+            feed();
+        }
         if (replica.exact()) {
             return;
         }
-        Host host = replica.host();
-        DatasetView view = host.catalog().dataset(replica.id().datasetId());
-        // A saved state may lack a schema that the store has met.
-        if (!isPending(replica) || view == null || view.controlFreshAsOfMs(view.currentVersion()) < openedMs) {
-            stream.feeding.after(WAIT_MS, this::start);
-        } else if (replica.dataset().getSchemasCount() <= 1 || !hasSets(stream.store(), replica.dataset())) {
-            stream.feeding.when(
-                    stream.feeding.run(host.resources().live().work(), () -> writeNote(replica)),
-                    done -> replica.becomeExact(),
-                    failure -> retry(failure.getMessage()));
-        } else {
-            stream.feeding.when(
+        // A saved state may lack a format or a schema that the store has met.
+        OptionalInt firstFormat = replica.owner().firstFormat();
+        if (!isPending(replica) || firstFormat.isEmpty()) {
+            activity.after(WAIT_MS, this::start);
+        } else if (mayLackWrites(firstFormat.getAsInt())) {
+            activity.when(
                     host.embedded() ? completedFuture(true) : new LossCheck(replica).logHoldsAll(),
                     this::checked,
                     failure -> retry(failure.getMessage()));
+        } else {
+            activity.when(
+                    activity.run(host.resources().live().work(), () -> writeNote(replica)),
+                    done -> {
+                        replica.becomeExact();
+                        feed();
+                    },
+                    failure -> retry(failure.getMessage()));
+        }
+    }
+
+    private boolean mayLackWrites(int firstFormat) {
+        Dataset dataset = replica.dataset();
+        return !isEmpty(replica.stream())
+                && (firstFormat >= 3 || (dataset.getSchemasCount() > 1 && hasSets(replica.stream(), dataset)));
+    }
+
+    private void feed() {
+        if (!fed) {
+            fed = true;
+            new StreamPuller(replica, activity).start();
         }
     }
 
     private void checked(boolean logHoldsAll) {
         if (logHoldsAll) {
-            LOG.info("{} fetches its stream again, as an earlier release may have dropped sets from it", replica);
-            replica.rebuildStream(stream);
+            LOG.info("{} fetches its stream again, as an earlier release may have left writes out", replica);
+            replica.hostedStream().ifPresent(replica::rebuildStream);
         } else {
+            feed();
             retry("the log lacks some of it");
         }
     }
 
     private void retry(String cause) {
         replica.warn("can't replace the stream that an earlier release stored", cause);
-        stream.feeding.after(RETRY_MS, this::start);
+        activity.after(RETRY_MS, this::start);
     }
 
     /** Without its note, as on a full disk, a store is still exact until it is closed. */

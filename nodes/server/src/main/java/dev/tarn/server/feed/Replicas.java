@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,7 @@ public final class Replicas {
     private long confirmedMs = Freshness.NEVER;
     private boolean publishDue;
     private boolean controlKnown;
+    private OptionalInt firstFormat = OptionalInt.empty();
 
     public Replicas(Host host) {
         this.host = host;
@@ -85,7 +87,15 @@ public final class Replicas {
         // A state that a stale peer has handed on may be older than this disk.
         if (control.asOfMs() >= startedMs) {
             sweeper.start();
+            if (firstFormat.isEmpty() && unpublished.isEmpty()) {
+                firstFormat = OptionalInt.of(States.format(host.state().get()));
+            }
         }
+    }
+
+    /** The cluster's control format when this process first had a current state. Empty until then. */
+    OptionalInt firstFormat() {
+        return firstFormat;
     }
 
     private void confirmCurrent(long asOfMs) {
