@@ -23,5 +23,8 @@ until a read proved needless, since deltas are folded only once the base is whol
 **Cost.** `HDEL` is refused until all servers are upgraded, and writes a record for an absent key too. An embedded reader of 0.2.0
 stops before the first such record, with a growing lag. Its count can still be that of a stale read.
 
+**A row that is too large to read** made that read, and so the command, fail with `TOO_LARGE`. Its fields are now counted one by
+one, and one that is itself too large has a value. `RedisAnswersTest.theFieldsOfARowThatIsTooLargeToReadCanBeCleared` shows it.
+
 **Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted`, which was expected to fail before; `ConditionalSetsTest`; and
 such sets among `StreamModelTest`'s writes. Neither `hdel_revives_deleted_key.py` nor `hdel_is_lost_on_started_row.py` shows it any more.

@@ -11,7 +11,7 @@ the same fields, each replica at its own time, and the upgrade took such a store
 
 **Fix.** A stream store has a note once it is known to be exact, and only such a store feeds an upgraded server. One without the
 note is fetched again if it has sets and its dataset has several schemas. That waits for a fresh control state, and until the log has
-shown the store's first and last records, so the only copy of a lost record is never dropped. The server isn't ready before.
+shown the store's first and last records, so the only copy of a lost record is never dropped. The replica doesn't serve before.
 An embedded reader does the same once the cluster is in format 3.
 
 **Wrong guess.** The first fix dropped stores of 0.1.0 as they were opened, without asking the log, and left those of 0.2.0 alone,
@@ -20,9 +20,11 @@ since a peer of that release would hand on the same gap. This one replaces it.
 **Options.** Writers could mark their sets, and unmarked ones keep the earlier rule. Earlier clients would then keep W10 for good, and
 the fold two rules. A checkpoint makes replicas agree, but on either value, and not in the versions before it.
 
-**Cost.** Such a store comes from the log or an upgraded peer, so an upgrade of all servers at once leaves its partition unserved
+**Cost.** A server's first start on this release needs a controller. Such a store comes from the log or an upgraded peer, so an upgrade of all servers at once leaves its partition unserved
 for that long. While servers of 0.2.0 run, an upgraded one behind them in line reads the log itself. If the log lacks a store's
 first records, its server serves but isn't ready until a push has moved the cut past them. A record that read with the newest
 defaults gets those that it began with.
 
-**Test.** `RefetchTest`, in place of `Format1UpgradeTest` and of an expected failure in `MergedRowsTest`.
+**Test.** `RefetchTest`, in place of `Format1UpgradeTest` and of an expected failure in `MergedRowsTest`. It fails with the
+refetch, the refusal of such a peer or the check of the log taken out. The tester's script shows nothing, nor does a copy for a
+rolling upgrade from 0.2.0.

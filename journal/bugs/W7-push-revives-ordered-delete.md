@@ -26,9 +26,12 @@ the simulation pushes an ordered dataset, and those threads broke its scheduler.
 **Cost.** Such a push reads the streamed keys and the earlier deletes once more, and fails if no replica of a partition answers for
 2 minutes. A deleted key stays on the disks, in about 80 bytes more than its own size, as it did under a checkpoint.
 
-**Left.** A key that was never deleted, and that the push lacks or has with a lower order, takes a late write from after the cut.
-That is what the push says of the key. By the code, and not tried: if both the log and all servers have lost the served version,
-such a push fails, and the dataset must be made anew.
+**Not a bug.** A key that was never deleted, and that the push lacks or has with a lower order, takes a late write from after the
+cut. A version is its base and the writes from its cut on, and only so can a push correct a wrong order.
+
+**A lost version.** If both the log and all servers had lost the served version, every push failed, and the dataset had to be made
+anew. While the log's fault is recorded, a confirmed push now goes on without the deletes that no replica gave in those 2 minutes.
+The refusal says so. `LostVersionTest` shows it.
 
 **Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`, whose first part failed before, and
 `BackupIT.anOrderedDeleteOutlastsPushesAndTheirBackup`.
