@@ -104,7 +104,7 @@ final class FieldChanges {
     }
 
     /** A checkpoint of format 1 kept the fields of a key that lacked a required one. */
-    private static Delta afterUnfinished(byte[] row, Delta later) {
+    static Delta afterUnfinished(byte[] row, Delta later) {
         List<FieldChange> changes = new ArrayList<>();
         for (OffsetUpdates set : StoredWrites.parse(
                         ComposedValue.parser(), unsafeWrap(row).substring(1))

@@ -59,8 +59,9 @@ public final class KeptKeys {
 
     private @Nullable KeptKey first(StreamEntry entry) {
         if (entry.kind() == Kind.PUT) {
-            return row(
-                    entry.offset() < 0 ? snapshot.beneath().decode(entry.value()) : PackedValues.unpack(entry.value()));
+            byte[] value =
+                    entry.offset() < 0 ? snapshot.beneath().decode(entry.value()) : PackedValues.unpack(entry.value());
+            return isUnfinished(value) ? inPieces(Delta.getDefaultInstance()) : row(value);
         }
         StreamState state = snapshot.stream().state();
         Delta found = reader.delta(entry);
@@ -79,10 +80,21 @@ public final class KeptKeys {
         return inPieces(delta);
     }
 
-    private @Nullable KeptKey inPieces(Delta delta) {
+    private boolean isUnfinished(byte[] row) {
+        return codec.updates().isUnfinished(row, 0, row.length);
+    }
+
+    private @Nullable KeptKey inPieces(Delta streamed) {
         KeptKey.Builder first = kept();
+        Delta delta = streamed;
         byte[] pushed = delta.getHidesBase() ? null : reader.inBase(key);
-        if (pushed != null) {
+        if (pushed != null && isUnfinished(pushed)) {
+            delta = streamed.toBuilder()
+                    .clearChanges()
+                    .clearSchemaIds()
+                    .mergeFrom(FieldChanges.afterUnfinished(pushed, streamed))
+                    .build();
+        } else if (pushed != null) {
             first.setRow(unsafeWrap(pushed));
         }
         if (!delta.getHidesBase() && delta.getChangesCount() == 0) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.proto.ComposedValue;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Delta;
@@ -15,6 +16,7 @@ import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.KeptKey;
 import dev.tarn.proto.LaterRecord;
+import dev.tarn.proto.OffsetUpdates;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.TarnException;
@@ -165,6 +167,34 @@ class RestoredRowsTest {
 
         assertThat(copy.read(restored, "k").equals(original.read(version, "k"))).isTrue();
         assertThat(copy.read(other, "k")).isNull();
+    }
+
+    @Test
+    void anUnfinishedKeyOfAFirstReleasesCheckpointGoesAsItsSets() {
+        BareReplica original = replica();
+        BareReplica.Writes writes = original.under(1);
+        byte[] unfinished = ByteString.copyFrom(new byte[1])
+                .concat(ComposedValue.newBuilder()
+                        .addUpdates(OffsetUpdates.newBuilder()
+                                .setUpdates(writes.set("", Map.of("n", 40)).getSet()))
+                        .build()
+                        .toByteString())
+                .toByteArray();
+        List<String> keys = List.of("quiet", "added");
+        Layers version = original.serve(Beneath.of(
+                original.base(keys.stream()
+                        .map(key -> new byte[][] {key.getBytes(UTF_8), unfinished})
+                        .toList()),
+                0));
+        original.write(writes.add("added", Map.of("n", 2)));
+
+        List<KeptKey> backup = backUp(original, version);
+
+        assertThat(backup).noneMatch(KeptKey::hasRow);
+        BareReplica copy = replica();
+        Layers restored = copy.serve(restore(backup, copy));
+        keys.forEach(key -> copy.write(writes.set(key, Map.of("needed", 1))));
+        assertThat(keys).map(key -> copy.read(restored, key).get("n")).containsExactly(40, 42);
     }
 
     @Test
