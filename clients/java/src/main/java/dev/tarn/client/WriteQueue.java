@@ -1,9 +1,9 @@
 package dev.tarn.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -15,13 +15,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's unsaved writes, bounded in bytes. Each dataset has a lane, whose batches are sent in the order of their
- * calls or refused whole.
+ * A client's unsaved writes, bounded in bytes. Each dataset has a lane, whose batches get their {@link KeyTurns} in
+ * the order of their calls, or are refused whole.
  *
  * <p>A write that the log's producer has taken can't be called back, and times out with its outcome unknown. So the
  * producer gets only what keeps it busy, and the rest waits here, where it can still be refused. A stall and an overload
@@ -78,6 +80,8 @@ final class WriteQueue {
         @Nullable
         CompletableFuture<EncodedWrites> prepared;
 
+        KeyTurns.@Nullable Ticket ticket;
+
         Waiter(Batch batch, long bytes, long sinceMs) {
             this.batch = batch;
             this.bytes = bytes;
@@ -86,13 +90,10 @@ final class WriteQueue {
         }
     }
 
-    /** A key's writes that have not ended, and the one way that they took. */
-    private record Sent(Writer.Way way, int count) {}
-
     private static final class Lane {
         final String dataset;
         final Map<Integer, Long> sentByPartition = new HashMap<>();
-        final Map<ByteString, Sent> sentByKey = new HashMap<>();
+        final KeyTurns turns = new KeyTurns();
 
         final List<CompletableFuture<Void>> awaitingRoom = new ArrayList<>();
         Deque<Waiter> waiters = new ArrayDeque<>();
@@ -151,6 +152,7 @@ final class WriteQueue {
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
         boolean ready = batch.isReady();
         Lane lane;
+        KeyTurns.Ticket ticket;
         synchronized (this) {
             if (lifetime.closed()) {
                 return completedFuture(WriteResult.refused(Lifetime.closedError()));
@@ -163,12 +165,12 @@ final class WriteQueue {
             if (!fits && isShedding(lane)) {
                 return shed(lane);
             }
-            if (!fits || lane.advancing || couldOvertake(lane, batch, writes)) {
+            if (!fits || lane.advancing) {
                 return enqueue(lane, batch, bytes);
             }
-            take(lane, batch, writes);
+            ticket = take(lane, batch, writes);
         }
-        return send(lane, batch, writes);
+        return send(lane, batch, writes, ticket, loop.nowMs());
     }
 
     /** Completes once the dataset's next batch would go at once, if no other caller writes. */
@@ -219,7 +221,8 @@ final class WriteQueue {
             CompletableFuture<EncodedWrites> prepared = first.prepared;
             switch (decide(lane, first, prepared)) {
                 case SEND -> {
-                    var unused = send(lane, first.batch, prepared.join()).thenAccept(first.result::complete);
+                    var unused = send(lane, first.batch, prepared.join(), requireNonNull(first.ticket), first.sinceMs)
+                            .thenAccept(first.result::complete);
                 }
                 case FAIL ->
                     first.result.complete(
@@ -263,16 +266,13 @@ final class WriteQueue {
         }
         boolean failed = prepared.isCompletedExceptionally();
         boolean shedsBacklog = isShedding(lane) && lane.waiters.size() > 1;
-        if (failed
-                || (!shedsBacklog
-                        && fits(lane, prepared.join())
-                        && !couldOvertake(lane, first.batch, prepared.join()))) {
+        if (failed || (!shedsBacklog && fits(lane, prepared.join()))) {
             lane.waiters.remove();
             lane.readyWaiters -= first.ready ? 1 : 0;
             lane.waitingBytes -= first.bytes;
             waitingBytes -= first.bytes;
             if (!failed) {
-                take(lane, first.batch, prepared.join());
+                first.ticket = take(lane, first.batch, prepared.join());
             }
             return failed ? Step.FAIL : Step.SEND;
         }
@@ -297,32 +297,35 @@ final class WriteQueue {
         return sentBytes <= SENT_BYTES || lane.sentBytes <= OWN_BYTES;
     }
 
-    /** Nothing orders the writes of two connections, so a key's on one end before its next is sent on another. */
-    private static boolean couldOvertake(Lane lane, Batch batch, EncodedWrites writes) {
+    private KeyTurns.Ticket take(Lane lane, Batch batch, EncodedWrites writes) {
         for (int i = 0; i < writes.records.length; i++) {
-            Sent sent = lane.sentByKey.get(writes.key(i));
-            if (sent != null && !sent.way.equals(batch.way())) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private void take(Lane lane, Batch batch, EncodedWrites writes) {
-        for (int i = 0; i < writes.records.length; i++) {
-            lane.sentByKey.compute(
-                    writes.key(i), (key, sent) -> new Sent(batch.way(), sent == null ? 1 : sent.count + 1));
             count(lane, writes.partitions[i], writes.bytes(i));
         }
+        return lane.turns.enter(batch.way(), writes);
     }
 
-    private CompletableFuture<WriteResult> send(Lane lane, Batch batch, EncodedWrites writes) {
-        return batch.send(writes, index -> ended(lane, writes, index));
+    /** A batch that waits for its turn at a key counts as sent, and is refused alone if that comes too late. */
+    private CompletableFuture<WriteResult> send(
+            Lane lane, Batch batch, EncodedWrites writes, KeyTurns.Ticket ticket, long sinceMs) {
+        IntConsumer ended = index -> ended(lane, ticket, writes, index);
+        KeyTurns.Wait wait = ticket.waits;
+        if (wait == null) {
+            return batch.send(writes, ended);
+        }
+        return lifetime.bound(wait.due().thenRunAsync(() -> {}, loop))
+                .handle((due, closed) -> {
+                    if (closed == null && loop.nowMs() - sinceMs < PATIENCE_MS) {
+                        return batch.send(writes, ended);
+                    }
+                    IntStream.range(0, writes.records.length).forEach(ended);
+                    return completedFuture(closed != null ? unsent(closed) : outOfTurns());
+                })
+                .whenComplete((result, failure) -> wait.sent().complete(null))
+                .thenCompose(Function.identity());
     }
 
-    private synchronized void ended(Lane lane, EncodedWrites writes, int index) {
-        lane.sentByKey.computeIfPresent(
-                writes.key(index), (key, sent) -> sent.count == 1 ? null : new Sent(sent.way, sent.count - 1));
+    private synchronized void ended(Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index) {
+        lane.turns.leave(ticket, writes, index);
         count(lane, writes.partitions[index], -writes.bytes(index));
         tidy(lane);
     }
@@ -392,6 +395,12 @@ final class WriteQueue {
     private static WriteResult overloaded() {
         return WriteResult.refused(TarnException.remote(
                 ErrorCode.OVERLOADED, "Nothing was written: writes come faster than the log saves them"));
+    }
+
+    private static WriteResult outOfTurns() {
+        return WriteResult.refused(TarnException.remote(
+                ErrorCode.OVERLOADED,
+                "Nothing was written: a sequence and other writes take turns at a key faster than the log saves them"));
     }
 
     /** Whatever became of a command that the batch needed, the batch itself was not sent. */

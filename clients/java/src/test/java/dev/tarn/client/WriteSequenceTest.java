@@ -8,6 +8,7 @@ import dev.tarn.log.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteSequenceTest {
@@ -41,6 +42,45 @@ class WriteSequenceTest {
         }
         results.forEach(result -> cluster.await(result).requireSaved());
         assertThat(cluster.loop.nowMs() - startMs).isLessThan(100);
+    }
+
+    @Test
+    void aKeyWhoseTurnsPileUpKeepsItsOrderAndHoldsUpNoOther() {
+        cluster.await(data.writeAsync(List.of(put())));
+        List<CompletableFuture<WriteResult>> shared = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            shared.add(sequence.writeAsync(dataset -> List.of(put())));
+            shared.add(data.writeAsync(List.of(put())));
+        }
+        long startMs = cluster.loop.nowMs();
+        cluster.await(data.writeAsync(List.of(Write.put(new byte[] {2}, KEY)))).requireSaved();
+        assertThat(cluster.loop.nowMs() - startMs).isLessThan(20);
+
+        taken.clear();
+        List<Outcome> outcomes =
+                shared.stream().map(result -> cluster.await(result).outcome()).toList();
+        assertThat(outcomes.subList(0, 300)).containsOnly(Outcome.SAVED);
+        assertThat(outcomes.subList(taken.size(), outcomes.size())).isNotEmpty().containsOnly(Outcome.REFUSED);
+        for (int i = 0; i < taken.size(); i++) {
+            assertThat(taken.get(i)).isEqualTo(i % 2 == 0 ? "sequence" : "plain");
+        }
+        cluster.await(data.writeAsync(List.of(put()))).requireSaved();
+    }
+
+    @Test
+    void aBatchThatWaitsAtOneKeyIsOvertakenAtNoneAndNotInItsSequence() {
+        cluster.await(data.writeAsync(List.of(put())));
+        Write other = Write.put(new byte[] {2}, KEY);
+        List<Integer> ended = new ArrayList<>();
+        List<CompletableFuture<WriteResult>> results = List.of(
+                sequence.writeAsync(dataset -> List.of(put())),
+                data.writeAsync(List.of(put(), other)),
+                data.writeAsync(List.of(other)),
+                sequence.writeAsync(dataset -> List.of(other)),
+                sequence.writeAsync(dataset -> List.of(Write.put(new byte[] {3}, KEY))));
+        IntStream.range(0, results.size()).forEach(i -> results.get(i).thenRun(() -> ended.add(i)));
+        results.forEach(result -> cluster.await(result).requireSaved());
+        assertThat(ended).containsExactly(0, 1, 2, 3, 4);
     }
 
     @Test
