@@ -239,7 +239,7 @@ final class BatchGet {
         }
         oldestCurrent = Math.min(oldestCurrent, reply.currentVersion());
         if (part.replica.remote()) {
-            distanceMs = Math.max(distanceMs, part.peer().latency.quickestMs());
+            distanceMs = Math.max(distanceMs, part.peer().latency.distanceMs());
         }
         if (reply.lagMs() > BAD_LAG_MS || has(reply, Outcome.NOT_SERVING)) {
             part.peer().suspect(Health.STALE, nowMs);
@@ -304,7 +304,8 @@ final class BatchGet {
         switch (failure.code()) {
             case INVALID, TOO_LARGE, UNAUTHENTICATED, FORBIDDEN -> throw failure;
             case OVERLOADED -> {
-                part.peer().suspect(Health.SLOW, nowMs);
+                part.peer().suspect(Health.SHEDDING, nowMs);
+                part.peer().latency.onShed();
                 if (origin == read && !part.released) {
                     backOff(failure, nowMs);
                 }

@@ -3,8 +3,10 @@ package dev.tarn.client;
 /** What a client has observed of a server, best first. Only a probe that is answered in time makes a server WELL again. */
 enum Health {
     WELL,
-    /** An answer took longer than a hiccup explains, or it shed a read. */
+    /** An answer took longer than a hiccup explains. */
     SLOW,
+    /** It shed a read. Refusals are quick, so among slow servers it would seem the idlest. */
+    SHEDDING,
     /** It answers, but not usefully: it lags badly, is catching up, or is broken. */
     STALE,
     /** It owes answers, and has been silent for longer than a hiccup. */

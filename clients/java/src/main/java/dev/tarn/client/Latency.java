@@ -11,17 +11,30 @@ final class Latency {
     /** A collection or another thread's time slice holds a healthy server up for less. */
     private static final long HICCUP_MS = 10;
 
+    /** Servers shed reads before a long queue has stood for this long. */
+    private static final long LONGER_ROUTE_AFTER_MS = 5_000;
+
+    /** Bounds the queue on a link that reads themselves have filled. */
+    private static final long LONGEST_ROUTE_MS = 2_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     /** A running estimate of the quantile. Threads may lose each other's updates, which does no harm. */
     private volatile double usualMs;
 
     private volatile long quickestMs = Long.MAX_VALUE;
     private volatile long latestMs;
 
+    private volatile long longerRouteMs;
+    private volatile long lateSinceMs = NEVER;
+    private volatile long quickestLateMs;
+
     Latency(boolean local) {
         usualMs = local ? 2 : 80;
     }
 
-    void record(long latencyMs) {
+    void record(long latencyMs, long nowMs) {
+        followRoute(latencyMs, nowMs);
         if (latencyMs != latestMs) {
             latestMs = latencyMs;
         }
@@ -31,6 +44,40 @@ final class Latency {
         if (after != before) {
             usualMs = after;
         }
+    }
+
+    /** If all answers are very late for seconds, and none is shed, the way has grown longer, and waiting won't mend it. */
+    private void followRoute(long latencyMs, long nowMs) {
+        if (latencyMs < longerRouteMs) {
+            longerRouteMs = latencyMs;
+        }
+        if (latencyMs < distanceMs() + ReadWindow.JAM_WAIT_MS) {
+            endLateness();
+        } else if (lateSinceMs == NEVER) {
+            quickestLateMs = latencyMs;
+            lateSinceMs = nowMs;
+        } else {
+            quickestLateMs = Math.min(quickestLateMs, latencyMs);
+            if (nowMs - lateSinceMs >= LONGER_ROUTE_AFTER_MS) {
+                longerRouteMs = Math.min(quickestLateMs, LONGEST_ROUTE_MS);
+                endLateness();
+            }
+        }
+    }
+
+    void onShed() {
+        endLateness();
+    }
+
+    private void endLateness() {
+        if (lateSinceMs != NEVER) {
+            lateSinceMs = NEVER;
+        }
+    }
+
+    /** The part of an answer's time that no queue explains. */
+    long distanceMs() {
+        return Math.max(quickestMs(), longerRouteMs);
     }
 
     /** For an answer that took no work, and so says nothing about the usual time. */

@@ -313,7 +313,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
                 if (nowMs - part.sentMs > peer.latency.hiccupMs()) {
                     peer.suspect(Health.SLOW, nowMs);
                 }
-                peer.latency.record(nowMs - part.sentMs);
+                peer.latency.record(nowMs - part.sentMs, nowMs);
             }
         }
     }

@@ -25,6 +25,9 @@ final class ReadLimits {
     /** Few, as each adds to what the client may have under way when all servers are overloaded. */
     private static final int MOST_POPULAR = 8;
 
+    /** So many get a limit at once, even beyond those few, before their refusals have spent the others' retries. */
+    private static final int HOT_READS = SAMPLE_READS / MOST_POPULAR / 2;
+
     private final Loop loop;
     private final ReadLimit shared;
     private final Multiset<Long> sample = HashMultiset.create();
@@ -47,7 +50,8 @@ final class ReadLimits {
         if (sample.size() == SAMPLE_READS) {
             keepMostPopular();
         }
-        if (sample.add(prefix, 1) == POPULAR_READS && popular.size() < MOST_POPULAR) {
+        int before = sample.add(prefix, 1);
+        if (before == HOT_READS || (before == POPULAR_READS && popular.size() < MOST_POPULAR)) {
             popular.computeIfAbsent(prefix, unused -> new ReadLimit(loop));
         }
         return popular.getOrDefault(prefix, shared);

@@ -22,7 +22,7 @@ final class ReadWindow {
     private static final double MODEST_READS_PER_MS = 0.25;
     private static final double LARGEST_MODEST = 128;
     private static final double FADING_PER_SECOND = 0.7;
-    private static final long JAM_WAIT_MS = 500;
+    static final long JAM_WAIT_MS = 500;
     private static final double MODEST_GROWTH_PER_SECOND = 1.5;
 
     private static final long NEVER = Long.MAX_VALUE;

@@ -187,8 +187,60 @@ class OverloadTest {
         assertThat(refusedInMs).isEmpty();
     }
 
+    /** As beside a rebuild. The one that refuses has the fewest calls in flight. */
     @Test
-    void refusalsOfAPopularPrefixHoldNoOtherBack() {
+    void aServerThatRefusesComesAfterThoseThatAreOnlySlow() {
+        List<FakeNode> servers = cluster.nodes("east").stream()
+                .filter(node -> !node.name.contains("controller"))
+                .toList();
+        Random random = new Random(1);
+        loop.repeat(10, () -> servers.forEach(node -> node.delayMs = random.nextInt(20) == 0 ? 40 : 3));
+        servers.getFirst().limits = request -> true;
+        offer(5000, 10);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+        assertThat(answeredInMs.size()).isGreaterThan(49_000);
+    }
+
+    @Test
+    void aPrefixThatIsSuddenlyHotHoldsNoOtherBackThoughOthersArePopular() {
+        placeByMember();
+        AtomicInteger reads = new AtomicInteger();
+        nextKeys = () -> keysOf(1 + reads.incrementAndGet() % 20);
+        offer(2000, 2);
+        options = options.withTimeout(Duration.ofMillis(100));
+        nextKeys = () -> keysOf(reads.incrementAndGet() % 10 == 0 ? 1 + reads.get() / 10 % 200 : 0);
+        offer(20_000, 2);
+        assertThat(answeredInMs.size()).isGreaterThan(3_990);
+    }
+
+    @Test
+    void aRouteThatHasGrownLongerIsTakenForAQueueOnlyForSeconds() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        limitServers();
+        offer(100, 2);
+        long usualMs = p99UnderExcess();
+        offer(100, 3);
+        cluster.nodes("").forEach(node -> node.delayMs = 700);
+        offer(100, 8);
+        offer(100, 20);
+        assertThat(refusedInMs.size()).as("refused reads").isZero();
+
+        cluster.nodes("").forEach(node -> node.delayMs = 0);
+        assertThat(p99UnderExcess()).as("beside a real queue").isLessThan(usualMs * 5 / 4);
+    }
+
+    private long p99UnderExcess() {
+        offer(4 * CAPACITY, 11);
+        offer(4 * CAPACITY, 1);
+        return p99(answeredInMs);
+    }
+
+    private static List<byte[]> keysOf(int member) {
+        return List.of((member + ",1").getBytes(UTF_8), (member + ",2").getBytes(UTF_8));
+    }
+
+    /** Servers refuse member 0. */
+    private void placeByMember() {
         cluster.putDataset(
                 2,
                 DatasetSpec.newBuilder()
@@ -197,10 +249,15 @@ class OverloadTest {
                         .setPlacingColumns(1));
         cluster.nodes("").forEach(node -> node.values = (key, version) -> null);
         cluster.nodes("").forEach(node -> node.limits = request -> request.keys()[0][0] == '0');
+    }
+
+    @Test
+    void refusalsOfAPopularPrefixHoldNoOtherBack() {
+        placeByMember();
         AtomicInteger reads = new AtomicInteger();
         nextKeys = () -> {
             int member = reads.incrementAndGet() % 10 == 0 ? 0 : reads.get();
-            return List.of((member + ",1").getBytes(UTF_8), (member + ",2").getBytes(UTF_8));
+            return keysOf(member);
         };
         offer(2000, 6);
         int sent = cluster.gets("");
