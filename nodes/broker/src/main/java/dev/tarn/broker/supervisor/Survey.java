@@ -19,6 +19,7 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
     /** Kafka's heartbeats have 500 ms, for the trip and the quorum's own work. */
     static final int SLOW_LINK_MS = 250;
 
+    private static final long SILENT_MS = Integer.MAX_VALUE;
     private static final int SLOW_SYNC_MICROS = 20_000;
     private static final long STUCK_MS = 5_000;
     private static final int TIMES_THE_USUAL = 5;
@@ -33,11 +34,16 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
 
     /** As good as either end finds it, so that one busy voter can't condemn its region. */
     Link link(String a, String b) {
+        long ms = roundTripMs(a, b);
+        return ms == SILENT_MS ? Link.SILENT : ms > SLOW_LINK_MS ? Link.SLOW : Link.GOOD;
+    }
+
+    private long roundTripMs(String a, String b) {
         return Stream.concat(measured(a, b), measured(b, a))
-                .map(link ->
-                        link.getSilent() ? Link.SILENT : link.getRoundTripMs() > SLOW_LINK_MS ? Link.SLOW : Link.GOOD)
-                .min(Link::compareTo)
-                .orElse(Link.SILENT);
+                .filter(link -> !link.getSilent())
+                .mapToLong(RegionLink::getRoundTripMs)
+                .min()
+                .orElse(SILENT_MS);
     }
 
     private Stream<RegionLink> measured(String from, String to) {
@@ -76,13 +82,19 @@ record Survey(List<String> regions, Map<NodeConfig, LogVitals> vitals) {
                 && connected().size() > regions.size() / 2;
     }
 
-    /** Whether it reaches all the connected regions, while some of those don't reach each other. */
+    /** Whether it reaches all the connected regions, while some of those reach each other best by way of it. */
     boolean isHub(String region) {
         List<String> connected = connected();
         long all = connected.size() - 1L;
         return all > 0
                 && links(region, Link.GOOD) == all
-                && connected.stream().anyMatch(other -> links(other, Link.GOOD) < all);
+                && connected.stream()
+                        .anyMatch(a -> connected.stream().anyMatch(b -> !a.equals(b) && isShortcut(a, region, b)));
+    }
+
+    /** Two busy nodes make their link look slow, but delay the way round as much. All leaders would move for nothing. */
+    private boolean isShortcut(String a, String via, String b) {
+        return link(a, b) != Link.GOOD && roundTripMs(a, b) > roundTripMs(a, via) + roundTripMs(via, b);
     }
 
     List<NodeConfig> withRoom() {

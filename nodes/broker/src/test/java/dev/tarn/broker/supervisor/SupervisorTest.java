@@ -95,6 +95,16 @@ class SupervisorTest {
         assertThat(verdict.badLinks()).isEqualTo(Map.of(List.of("east", "west"), Survey.Link.SILENT));
     }
 
+    /** East and west have led everything while central was away, and each answers 130 ms late. */
+    @Test
+    void twoBusyRegionsMakeNoHubOfTheThirdButASlowLinkDoes() {
+        setLinks("central", 50 + 130);
+        roundTripsMs.put(Set.of("east", "west"), 50 + 2 * 130);
+        assertThat(run(20_000).hub()).isEmpty();
+        setLinks("central", 50);
+        assertThat(run(1_500).hub()).contains("central");
+    }
+
     @Test
     void aDeadRegionIsLeftToKafka() {
         setLinks("west", CUT);
