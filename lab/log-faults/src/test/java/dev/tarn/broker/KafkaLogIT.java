@@ -29,6 +29,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -176,6 +178,36 @@ class KafkaLogIT {
                     () -> kafka.describeTopics(List.of(name)).allTopicNames().get().get(name).partitions().stream()
                             .allMatch(partition ->
                                     "west".equals(partition.leader().rack())));
+        }
+    }
+
+    /** No move can leave it so any more, but one could on an earlier release. A controller makes these two calls. */
+    @Test
+    void aPartitionWithOneCopyIsGivenOneInEachRegion() throws Exception {
+        Topic topic = Topic.stream(31);
+        int east = KafkaLayout.brokerId(cluster.config.nodes().getFirst());
+        try (Admin kafka = new KafkaClients(cluster.config).admin()) {
+            NewTopic alone = new NewTopic(new KafkaLayout(cluster.config).name(topic), Map.of(0, List.of(east)));
+            kafka.createTopics(List.of(alone)).all().get();
+        }
+        log.append(topic, 0, new byte[] {7}).get();
+        LogCluster.eventually(
+                "it is found misplaced",
+                () -> admin.describe(topic).get().orElseThrow().misplaced());
+
+        LogCluster.eventually("it needs no more repair", () -> {
+            admin.repair(topic).get();
+            return !admin.describe(topic).get().orElseThrow().needsRepair();
+        });
+        cluster.awaitInSync(topic, 3);
+        assertThat(cluster.describe(topic).getFirst().replicas())
+                .extracting(Node::rack)
+                .containsExactlyInAnyOrderElementsOf(LogCluster.REGIONS);
+        for (int node : List.of(1, 2)) {
+            Path segment = cluster.files(node)
+                    .dir()
+                    .resolve(new KafkaLayout(cluster.config).name(topic) + "-0", "0".repeat(20) + ".log");
+            assertThat(segment).isNotEmptyFile();
         }
     }
 

@@ -39,6 +39,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** Log nodes as real processes on loopback, and what can be done to them. Node i is in region i modulo 3. */
 final class LogCluster implements AutoCloseable {
@@ -185,7 +186,26 @@ final class LogCluster implements AutoCloseable {
 
     void awaitReady(int... nodes) {
         for (int node : nodes) {
-            eventually(name(node) + " is ready", () -> ready(node));
+            try {
+                eventually(name(node) + " is ready", () -> ready(node));
+            } catch (ConditionTimeoutException late) {
+                String all = processes.keySet().stream().map(this::lastWords).collect(Collectors.joining());
+                throw new AssertionError(late.getMessage() + all, late);
+            }
+        }
+    }
+
+    /** One node's trouble keeps the others waiting, and the logs go with the test's folder. */
+    private String lastWords(int node) {
+        try {
+            String said = output(node);
+            return "%n--- %s, which %s:%n%s"
+                    .formatted(
+                            name(node),
+                            isAlive(node) ? "runs" : "has ended",
+                            said.substring(Math.max(0, said.length() - 2000)));
+        } catch (IOException unreadable) {
+            return unreadable.toString();
         }
     }
 
