@@ -12,5 +12,5 @@ node probes more than before.
 
 **Cost.** Writes wait 10 to 13 s under that rule. [H63](H63-node-cut-from-one-region.md)'s fix keeps the lead away from it for as long as the cut lasts.
 
-**Test.** `StallsTest`, and `HungLeaderIT` for the rule on real nodes. No test in the project cuts one node's links.
+**Test.** `StallsTest`, three of whose cases fail if too few copies in sync don't count as a stall, and `HungLeaderIT` for the rule on real nodes. No test in the project cuts one node's links.
 `cut_off_leader_stays.py` does, and no longer shows it.

@@ -12,7 +12,7 @@ others beside it, leads nothing that another copy in sync can lead. The status l
 
 **Options.** The bench would not take it once west's copies had dropped out of sync, since it is then needed.
 
-**Cost.** Meanwhile no leader goes back to its usual node. A route that only a region's writers have lost, and not its voters, is still unseen.
+**Cost.** Meanwhile no leader goes back to its usual node. A route that only a region's writers have lost, and not its voters, is unseen: see [H69](H69-slow-node-goes-on-leading.md).
 
-**Test.** `CutLinksTest`, for the verdict alone, which could not be stated before the fix. Only the tester's script shows the move on real nodes.
+**Test.** `CutLinksTest`, for the verdict alone. It fails if the voters' lists of unheard nodes are ignored. Only the tester's script shows the move on real nodes.
 It no longer shows the bug.

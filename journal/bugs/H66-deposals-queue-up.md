@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `StallsTest`. It was written with the fix, and not run on the old code.
+**Test.** `StallsTest`. Its case of three leaders fails on the old code, where only one is deposed.
 In the tester's script no write fails now, and all are saved 11 s after the cut. H63's fix acts there too.

@@ -2,7 +2,22 @@
 
 **Found by** the project's own runs of load, and listed by a reviewer, a model: report review.md, B2, B3, B7 and D.
 
-**Not reproduced,** and so not fixed. These were tried:
+**Three causes** were then found by reading the client, and shown with simulated servers. In each, reads were refused while servers had time to spare.
+
+| Case | Cause | Fix | Failed before | After |
+|---|---|---|--:|--:|
+| One server of four sheds all reads, and one answer in 20 of the others takes 40 ms | It ranked with the slow ones, and among those the fewest calls in flight win. Refusals are quick, so it got the reads, and their retries spent the budget | A server that sheds ranks after those that are slow | 42,591 of 50,000 | 0 |
+| A prefix is suddenly hot while eight others are popular | It had no limit of its own until the next sample, so its refusals throttled all others | A prefix with a sixteenth of the sample gets one at once | 126 of 4,000 others | 0 |
+| A drained region's route abroad grows by 700 ms | The distance was the quickest answer ever, so the rest counted as a queue, and four reads were let through at a time | If for 5 s all of a region's answers are 500 ms late and none is shed, that is the distance, up to 2 s | 1,896 of 2,000, from 8 s on | 0 |
+
+Whether these caused the failures on record is not known, as their errors weren't kept.
+
+**Options.** Following every rise of the quickest answer would take a standing queue for distance, and let it grow. A session's wait at a server was
+suspected of holding a place, but it lasts 20 ms, and a read that pauses gives its place back.
+
+**Cost.** A link that reads themselves have filled may now queue for up to 2 s. While a prefix is hot, a client may have up to 16 more limits' worth of reads under way.
+
+**Before that,** these were tried, and showed nothing:
 
 | Case | Run | Failed reads |
 |---|---|---|
@@ -19,9 +34,9 @@ been the same; their errors weren't kept.
 
 **What this doesn't show.** The real run made a few hundred reads a second. The failures on record came at tens of thousands, on
 machines with several times more work than cores, where `OVERLOADED` is the right answer. Only `rebuild-storm`, `shift-away`,
-`shift-back` and `hot-prefix` on a quiet machine can tell whether any read fails with capacity to spare, and they were not run.
+`shift-back` and `hot-prefix` on a quiet machine can tell whether any read still fails with capacity to spare.
 
-**Left as it is.** A client limits its reads for a whole dataset. So a hot prefix, or one caller's burst at a gateway, can get a
-few other reads of that dataset refused. That was not tried here.
+**Left.** For its first 5 s a longer route still counts as a queue, and one that has grown by less than 500 ms holds a client to 128 reads at once. One caller's
+burst at a gateway can get other reads of that dataset refused. The four scenarios have not been run with the fixes.
 
-**Test.** None: nothing failed that a test could show.
+**Test.** Three cases of `OverloadTest`, one for each row, which all failed before.

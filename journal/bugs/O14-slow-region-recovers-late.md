@@ -19,4 +19,19 @@
 measured, the last write that took over 750 ms was sent 3.7 to 5.9 s after the fault; in the run that failed it was 10 s. So few runs don't prove a
 rare failure gone, and no test shows either half of the fix alone.
 
-**Left.** The stall of five minutes, and the 25 s of failed writes after a frozen region, were not reproduced. [H26](H26-expired-write-spoils-the-next.md) could explain the second.
+## After a frozen region
+
+**Reproduced** once, with 142 partitions and the recorder's full rate, on a machine with 17 times more work than cores. The cluster was overloaded
+before the fault, and saved about 1,100 writes a second during it. From 19 s after the region's return it saved about 10 a second for 50 s, and it never recovered.
+
+**One cause.** The two regions that had led everything answered probes late, so their link looked slow, while their links to the idle third did not.
+That region became the hub 16 s after its return, and all leaders moved to a node that was still catching up. The collapse began in the next seconds.
+
+**Fix.** A region is a hub only if the way through it is shorter than the slow link. A busy node delays both ways alike, so being busy makes no hub.
+
+**Cost.** A link of 250 to 500 ms that no detour beats is left as it is.
+
+**Test.** `SupervisorTest.twoBusyRegionsMakeNoHubOfTheThirdButASlowLinkDoes`, which failed before. The real run can't be repeated at will, so the fix is not shown to
+prevent the collapse. At 15% of that rate, and without the fix, four frozen regions came back with no collapse: 80 of 104,365 writes had an unknown outcome.
+
+**Left.** A log that is offered more than it can save has no way back but less load, and under such load a link can also look cut. The stall of five minutes was not reproduced.

@@ -18,4 +18,5 @@ After the upgrade a server is a witness only once it has run beside the log for 
 
 **Left.** A server's disk that is rolled back together with the log's can't be told from a whole one. Neither can an emptied server of an earlier release.
 
-**Test.** `TestimonyTest.norDoesAnotherServersControlStateMakeThemWitnesses`, and `LostNoteTest` for the server's part.
+**Test.** `TestimonyTest.norDoesAnotherServersControlStateMakeThemWitnesses`, and `LostNoteTest` for the server's part. The first failed before the fix.
+On real nodes the log now waits, and goes on with the write once west is back.
