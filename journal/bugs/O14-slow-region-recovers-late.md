@@ -22,9 +22,9 @@ rare failure gone, and no test shows either half of the fix alone.
 ## After a frozen region
 
 **Reproduced** once, with 142 partitions and the recorder's full rate, on a machine with 17 times more work than cores. The cluster was overloaded
-before the fault, and saved about 1,100 writes a second during it. From 19 s after the region's return it saved about 10 a second for 50 s, and it never recovered.
+before the fault, and saved about 1,000 writes a second during it. From 19 s after the region's return it saved about 20 a second for 50 s, and it had not recovered after 3 minutes.
 
-**One cause.** The two regions that had led everything answered probes late, so their link looked slow, while their links to the idle third did not.
+**One cause,** inferred from the nodes' logs. The two regions that had led everything answered probes late, so their link looked slow, while their links to the idle third did not.
 That region became the hub 16 s after its return, and all leaders moved to a node that was still catching up. The collapse began in the next seconds.
 
 **Fix.** A region is a hub only if the way through it is shorter than the slow link. A busy node delays both ways alike, so being busy makes no hub.
