@@ -195,7 +195,7 @@ class OverloadTest {
                 .toList();
         Random random = new Random(1);
         loop.repeat(10, () -> servers.forEach(node -> node.delayMs = random.nextInt(20) == 0 ? 40 : 3));
-        servers.getFirst().limits = request -> true;
+        servers.get(0).limits = request -> true;
         offer(5000, 10);
         assertThat(refusedInMs.size()).as("refused reads").isZero();
         assertThat(answeredInMs.size()).isGreaterThan(49_000);
