@@ -162,7 +162,7 @@ final class Mixer {
         for (int i = 0; i < Math.min(lines(one).size(), lines(other).size()); i++) {
             Line mine = lines(one).get(i);
             Line theirs = lines(other).get(i);
-            if (!mine.isNew() && !admission.admitsBoth(mine, other.node, theirs, one.node)) {
+            if (!(mine.isNew() && theirs.isNew()) && !admission.admitsBoth(mine, other.node, theirs, one.node)) {
                 break;
             }
             replace(mine, one.node, other.node);

@@ -172,7 +172,7 @@ public final class Planner {
 
     /** A new dataset has nothing to copy, so it makes all its trades at once. */
     private void mix(Layout layout) {
-        boolean isNew = layout.lines.getFirst().isNew();
+        boolean isNew = layout.lines.stream().allMatch(Line::isNew);
         boolean again = isNew || !admission.full();
         while (again) {
             again = new Mixer(layout, admission).mix() && isNew;

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -73,6 +75,17 @@ class PlannerTest {
         assertThat(region.settle().copies).isZero();
         region.set("m0-s0", Host.Status.UP, false);
         assertThat(region.settle().copies).isPositive();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+    void aPartitionThatHasLostAllItsServersDoesNotMakeTheDatasetNew() {
+        PlannedRegion region = slicedByName(12, 4, 3, 144);
+        region.budget = RebuildBudget.NONE;
+        region.placements().getFirst().getReplicasList().forEach(region.hosts::remove);
+        region.step();
+        assertThat(region.placements().getFirst().getReplicasList()).isEmpty();
+        assertThat(region.settle().copies).isZero();
     }
 
     @Test
