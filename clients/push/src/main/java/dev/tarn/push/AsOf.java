@@ -40,7 +40,7 @@ public final class AsOf {
 
     /** For the rows of an export. As {@link #DEFAULT} on a dataset that has taken streamed writes. */
     public static AsOf exported(Exported exported) {
-        return fixed(BeginPush.newBuilder().setExported(exported));
+        return fixed(BeginPush.newBuilder().setExported(exported.toBuilder().clearUnservedColumns()));
     }
 
     /** That long before the push begins, by the log's clock and not this machine's. */

@@ -14,10 +14,8 @@ import dev.tarn.records.Schemas;
 import dev.tarn.records.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.avro.Schema;
@@ -91,21 +89,33 @@ public final class PushColumns {
         if (paths.isEmpty()) {
             return paths;
         }
-        Optional<Manifest> current = States.push(
-                        before, States.currentVersion(before).getPushId())
-                .flatMap(push -> push.hasOver() ? States.push(before, push.getOver()) : Optional.of(push))
-                .map(Push::getManifest);
+        long pushId = States.currentVersion(before).getPushId();
         // A first push serves what it likes. But a new column in place of a declared one is a misspelling.
-        if (current.isEmpty() && !before.getStreamed() && !hasNewColumns) {
+        if (States.pushBeneath(before, pushId).isEmpty() && !before.getStreamed() && !hasNewColumns) {
             return List.of();
         }
-        Set<String> unserved = new HashSet<>();
-        // The first release's manifests list nothing.
-        current.filter(manifest -> manifest.getSchemaId() > 0).ifPresent(manifest -> {
-            manifest.getLackedColumnsList().forEach(path -> unserved.add(respell(known.newestValue(), path)));
-            unserved.addAll(lacking(known.newestValue(), known.value(manifest.getSchemaId())));
-        });
+        Set<String> unserved = unserved(before, pushId);
         return paths.stream().filter(path -> !isWithin(path, unserved)).toList();
+    }
+
+    /** The columns that the push beneath a version lacked, by their names of today. */
+    public static Set<String> unserved(Dataset dataset, long pushId) {
+        Schemas known = DatasetCodec.of(dataset).schemas();
+        Set<String> unserved = new TreeSet<>();
+        // The first release's manifests list nothing.
+        States.pushBeneath(dataset, pushId)
+                .map(Push::getManifest)
+                .filter(manifest -> manifest.getSchemaId() > 0)
+                .ifPresent(manifest -> {
+                    manifest.getLackedColumnsList().forEach(path -> unserved.add(respell(known.newestValue(), path)));
+                    unserved.addAll(lacking(known.newestValue(), known.value(manifest.getSchemaId())));
+                });
+        return unserved;
+    }
+
+    /** For an export, which has every column, though only the stream had filled these. */
+    public void leaveUnserved(List<String> paths) {
+        lacked.addAll(paths);
     }
 
     Manifest describe(Manifest manifest) {

@@ -128,13 +128,13 @@ class BackupIT {
 
     @Test
     void anOrderedDeleteOutlastsPushesAndTheirBackup() throws IOException {
-        create("carried", schema(ID, A), "--order-by", "a");
+        create("carried", schema(ID, A, ITEMS), "--order-by", "a");
         cluster.tarn("write", "carried", file("gone.jsonl", "{'id':'k','a':10}\n{'id':'quiet','a':10}"), "--delete");
         String cut = cluster.tarn("cut", "carried").get("cut").asText();
         write("carried", RecordWrite.put("k", Map.of("a", 5)));
         String night = file("night.jsonl", "{'id':'other','a':1}");
 
-        assertThat(cluster.tarn("push", "carried", night, "--as-of", cut, "--compress")
+        assertThat(cluster.tarn("push", "carried", night, "--as-of", cut, "--compress", "--confirm")
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);
@@ -145,6 +145,8 @@ class BackupIT {
         backUpAndRestore("carried");
         write("carried", RecordWrite.put("quiet", Map.of("a", 5)));
         assertThat(rows("carried")).containsOnlyKeys("other");
+        // No push has had the items, so the next may lack them too.
+        cluster.tarn("push", "carried", night, "--as-of", "now");
     }
 
     @Test

@@ -73,6 +73,9 @@ final class PushRules {
             if (begin.getExported().hasEventsFromMs()) {
                 push.setEventsFromMs(begin.getExported().getEventsFromMs());
             }
+            if (begin.getExported().hasEventsUnknownBeforeMs()) {
+                push.setEventsUnknownBeforeMs(begin.getExported().getEventsUnknownBeforeMs());
+            }
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setStage(Push.Stage.WRITING)

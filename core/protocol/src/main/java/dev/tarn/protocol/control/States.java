@@ -219,8 +219,7 @@ public final class States {
 
     /** Whether a version is only what was streamed. */
     public static boolean neverPushed(DatasetOrBuilder dataset, Version version) {
-        return push(dataset, version.getPushId())
-                .flatMap(push -> push.hasOver() ? push(dataset, push.getOver()) : Optional.of(push))
+        return pushBeneath(dataset, version.getPushId())
                 .map(push -> push.getRestored() && keys(push.getManifest()) == 0)
                 .orElse(true);
     }
@@ -355,5 +354,11 @@ public final class States {
                 .addAllUnshownSchemas(dataset.getUnshownSchemasList())
                 .setQuota(dataset.getQuota())
                 .build();
+    }
+
+    /** The push itself, or the one that a checkpoint lies over. */
+    public static Optional<Push> pushBeneath(DatasetOrBuilder dataset, long pushId) {
+        return push(dataset, pushId)
+                .flatMap(push -> push.hasOver() ? push(dataset, push.getOver()) : Optional.of(push));
     }
 }

@@ -36,16 +36,23 @@ public final class WriteRefusals {
      */
     public static Optional<TarnException> ofEvent(ClusterState state, String name, long eventMs) {
         return States.dataset(state, name)
-                .flatMap(dataset -> States.push(
-                                dataset, States.currentVersion(dataset).getPushId())
-                        .flatMap(push -> push.hasOver() ? States.push(dataset, push.getOver()) : Optional.of(push)))
-                .filter(push -> push.getTouchedOffset() < state.getFoundedOffset() && eventMs < push.getAsOfMs())
-                .map(push -> TarnException.remote(
+                .flatMap(dataset -> eventsUnknownBeforeMs(
+                        state, dataset, States.currentVersion(dataset).getPushId()))
+                .filter(ms -> eventMs < ms)
+                .map(ms -> TarnException.remote(
                         ErrorCode.CONFLICT,
                         "Dataset " + name + " was pushed by release 0.1.0, which didn't record whether the push has the"
-                                + " events before " + Instant.ofEpochMilli(push.getAsOfMs())
+                                + " events before " + Instant.ofEpochMilli(ms)
                                 + ". Push it again first, or"
                                 + " leave the event time out of a write that should count"));
+    }
+
+    /** Set if the rows beneath a push or a checkpoint come from a push of format 1, be it through a backup. */
+    public static Optional<Long> eventsUnknownBeforeMs(ClusterState state, Dataset dataset, long pushId) {
+        return States.pushBeneath(dataset, pushId)
+                .flatMap(push -> push.getTouchedOffset() < state.getFoundedOffset()
+                        ? Optional.of(push.getAsOfMs())
+                        : Optional.of(push.getEventsUnknownBeforeMs()).filter(ms -> push.hasEventsUnknownBeforeMs()));
     }
 
     /** One region that is out of room falls behind alone. Writes stop once most would. */

@@ -85,6 +85,16 @@ class ControlFoldTest {
         run(begin(2, 200, 20));
         finish(2);
         assertThat(WriteRefusals.ofEvent(state, "people", 99)).isEmpty();
+
+        state = state.toBuilder().setRaisedFormat(3).build();
+        Command.Builder restore = begin(3, 300, 30);
+        restore.getBeginPushBuilder().getExportedBuilder().setAsOfMs(300).setEventsUnknownBeforeMs(100);
+        run(restore);
+        finish(3);
+        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+                .as("after a restore of such a push")
+                .isPresent();
+        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
     }
 
     @Test

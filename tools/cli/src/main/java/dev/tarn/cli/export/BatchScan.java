@@ -34,7 +34,7 @@ public final class BatchScan {
 
     /** For a checkpoint, those of the push beneath it. */
     public void run(Push push) {
-        Optional<Push> pushed = push.hasOver() ? States.push(dataset, push.getOver()) : Optional.of(push);
+        Optional<Push> pushed = States.pushBeneath(dataset, push.getId());
         pushed.ifPresent(rows -> IntStream.range(0, dataset.getSpec().getPartitions())
                 .parallel()
                 .forEach(partition -> scan(rows, partition)));

@@ -11,6 +11,7 @@ import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
 import dev.tarn.net.ElapsedClock;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.LogFault;
@@ -20,7 +21,9 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.push.PushColumns;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +77,8 @@ public final class ExportCommand extends Subcommand {
         Dataset served = await(client.admin().describe(name));
         Push push = find(served, wanted);
         Dataset dataset = PushSchemas.preview(served, push.getId());
-        try (ExportFile out = new ExportFile(file, dataset, age(push, push.getAsOfMs()))) {
+        try (ExportFile out =
+                new ExportFile(file, dataset, age(client.admin().state(), dataset, push.getId(), push.getAsOfMs()))) {
             new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(push.getAsOfMs());
             print(Output.object().put("rows", rows), saved(rows) + ".");
@@ -88,8 +92,7 @@ public final class ExportCommand extends Subcommand {
                 - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
         Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
         Version version = States.currentVersion(dataset);
-        Exported age =
-                age(States.push(dataset, version.getPushId()).orElse(Push.getDefaultInstance()), version.getAsOfMs());
+        Exported age = age(client.admin().state(), dataset, version.getPushId(), version.getAsOfMs());
         try (ExportFile out = new ExportFile(file, dataset, age)) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
@@ -109,9 +112,15 @@ public final class ExportCommand extends Subcommand {
         }
     }
 
-    private static Exported age(Push push, long asOfMs) {
-        Exported.Builder age = Exported.newBuilder().setAsOfMs(asOfMs);
-        return (push.hasEventsFromMs() ? age.setEventsFromMs(push.getEventsFromMs()) : age).build();
+    private static Exported age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
+        Exported.Builder age =
+                Exported.newBuilder().setAsOfMs(asOfMs).addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
+        States.push(dataset, pushId)
+                .filter(Push::hasEventsFromMs)
+                .map(Push::getEventsFromMs)
+                .ifPresent(age::setEventsFromMs);
+        WriteRefusals.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(age::setEventsUnknownBeforeMs);
+        return age.build();
     }
 
     private void report(ServerScan scan, Dataset dataset, long rows, StateAge state, long lagMs) {

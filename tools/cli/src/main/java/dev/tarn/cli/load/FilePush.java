@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -106,6 +107,7 @@ public final class FilePush {
     private PushResult push(Input input, InputFiles files, PushJob.Option... options) throws IOException {
         SchemaPlan schemas = new SchemaPlan(job.dataset(), input.schemas());
         PushColumns columns = job.checkColumns(schemas, input.declaredColumns(), options);
+        leaveUnserved(columns, files);
         DatasetCodec codec = DatasetCodec.of(schemas.dataset());
         boolean confirmed = List.of(options).contains(PushJob.Option.CONFIRM);
         if (!confirmed) {
@@ -129,6 +131,7 @@ public final class FilePush {
     }
 
     private PushResult restore(BackupRows rows, InputFiles files, PushJob.Option... options) {
+        leaveUnserved(job.checkColumns(new SchemaPlan(job.dataset(), Map.of()), Map.of()), files);
         if (compress) {
             await(job.compress(rows.sample()));
         }
@@ -141,6 +144,10 @@ public final class FilePush {
         sealing = true;
         PushResult done = awaitDone(job.commit(results, sealWith));
         return new PushResult(done.pushId(), done.version(), rows.keys(), done.bytes());
+    }
+
+    private static void leaveUnserved(PushColumns columns, InputFiles files) {
+        files.exported().ifPresent(exported -> columns.leaveUnserved(exported.getUnservedColumnsList()));
     }
 
     private Sample sample(Input input, DatasetCodec codec) {
