@@ -61,6 +61,12 @@ def test_values_that_json_lacks_are_sent_exactly() -> None:
     assert gateway.bodies == [{"writes": [{"key": 1, "value": value}]}]
 
 
+def test_a_decimal_has_no_exponent_that_would_pass_for_rounding() -> None:
+    gateway = Gateway(ok())
+    gateway.client().records("d").put(1, {"n": Decimal(10**20).normalize()})
+    assert gateway.bodies[0]["writes"][0]["value"] == {"n": "1" + "0" * 20}
+
+
 def test_raw_datasets_carry_any_bytes() -> None:
     gateway = Gateway(ok(values=["/w==", ""]))
     assert gateway.client().raw("d").get_many([b"\x00", "k"]).values == [b"\xff", b""]

@@ -28,7 +28,9 @@ def to_json(value: Any) -> Any:
         return value.isoformat()
     if isinstance(value, timedelta):
         return _duration(value // timedelta(microseconds=1) * 1000 + getattr(value, "nanoseconds", 0))
-    if isinstance(value, Decimal | UUID):
+    if isinstance(value, Decimal):
+        return format(value, "f")
+    if isinstance(value, UUID):
         return str(value)
     if isinstance(value, str | int | float):
         return value
