@@ -18,3 +18,8 @@ sequences. A second queue for contended batches would still make one turn a roun
 Not timed.
 
 **Test.** `WriteSequenceTest.aKeyWhoseTurnsPileUpKeepsItsOrderAndHoldsUpNoOther`, which failed before.
+
+**Partly fixed.** In the script no write of another key fails any more, against 1,000 of 3,000 before. It still exits with 1, since
+about 100 of the shared key's own 300 are refused. Ending that needs plain writes to ride on the sequence's connection, and with it a
+close that waits for them and a rule for their failures. That was designed and not built.
+`WriteSequenceTest.aKeyTakesMoreTurnsThanThereAreRoundTrips` is expected to fail.

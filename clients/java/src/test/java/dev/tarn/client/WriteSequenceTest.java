@@ -3,6 +3,7 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.WriteResult.Outcome;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import java.util.ArrayList;
@@ -65,6 +66,19 @@ class WriteSequenceTest {
             assertThat(taken.get(i)).isEqualTo(i % 2 == 0 ? "sequence" : "plain");
         }
         cluster.await(data.writeAsync(List.of(put()))).requireSaved();
+    }
+
+    @Test
+    @KnownBug(value = "H71", failsWith = "the writes of a key that both ways share")
+    void aKeyTakesMoreTurnsThanThereAreRoundTrips() {
+        List<CompletableFuture<WriteResult>> shared = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            shared.add(sequence.writeAsync(dataset -> List.of(put())));
+            shared.add(data.writeAsync(List.of(put())));
+        }
+        assertThat(shared)
+                .as("the writes of a key that both ways share")
+                .allMatch(result -> cluster.await(result).saved());
     }
 
     @Test
