@@ -17,7 +17,17 @@ public final class StreamMarks {
 
     /** For each of the first so many partitions. Every write that was saved before this call lies below its mark. */
     public static List<CompletableFuture<Log.Saved>> append(Log log, Dataset dataset, int partitions) {
-        byte[] heartbeat = heartbeat(dataset);
+        return append(log, dataset, partitions, heartbeat(dataset));
+    }
+
+    /** The same in every partition, also in those that the log holds back after a loss. Those then go on. */
+    public static List<CompletableFuture<Log.Saved>> acceptLoss(Log log, Dataset dataset) {
+        byte[] heartbeat = mark(dataset).setAcceptsLoss(true).build().toByteArray();
+        return append(log, dataset, dataset.getSpec().getPartitions(), heartbeat);
+    }
+
+    private static List<CompletableFuture<Log.Saved>> append(
+            Log log, Dataset dataset, int partitions, byte[] heartbeat) {
         return IntStream.range(0, partitions)
                 .mapToObj(partition -> log.appendTimed(Topic.stream(dataset), partition, heartbeat))
                 .toList();
@@ -25,11 +35,15 @@ public final class StreamMarks {
 
     /** A record that changes nothing, and expires nothing. */
     public static byte[] heartbeat(Dataset dataset) {
+        return mark(dataset).build().toByteArray();
+    }
+
+    private static StreamRecord.Builder mark(Dataset dataset) {
         StreamRecord.Builder mark = StreamRecord.newBuilder().setFormat(1).setHeartbeat(true);
         if (States.limitsExpiry(dataset)) {
             mark.setExpiry(ExpiryLimit.getDefaultInstance());
         }
-        return mark.build().toByteArray();
+        return mark;
     }
 
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> marks) {

@@ -48,6 +48,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +114,6 @@ public final class BrokerNode implements RunningNode {
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         Supplier<List<Server>> servers = () -> Testimony.servers(cluster, state.get());
-        Supplier<Testimony> testimony = () -> Testimony.gather(layout, servers.get(), transport);
         parts = new NodeParts(
                 layout,
                 node,
@@ -127,8 +127,11 @@ public final class BrokerNode implements RunningNode {
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
-                new LostOffsets(layout, state, testimony),
-                testimony);
+                new LostOffsets(layout, state),
+                new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
+                cluster.nodes(Role.CONTROLLER),
+                asked -> Testimony.gather(
+                        layout, servers.get().stream().filter(asked).toList(), transport));
         trims = new Trims(parts, cluster.nodes(Role.CONTROLLER).isEmpty() ? Optional.empty() : Optional.of(state));
         ticker = new Ticker(
                 disk,
@@ -279,12 +282,16 @@ public final class BrokerNode implements RunningNode {
         supervisor.supervision().ifPresent(report::setSupervision);
         return report.setReady(ready())
                 .setClock(timekeeper.report())
-                .setDisk(health.report().putAllRefusing(refusals()));
+                .setDisk(health.report()
+                        .putAllRefusing(refusals())
+                        .putAllHolding(parts.fence().describe()));
     }
 
     private DiskReport.Builder compare(CompareDisks request) {
         // The caller may have been added since this node read its cluster file.
         DiskReport.Builder report = disk.report(request.getNode(), request.getTick());
+        parts.fence().raise(request.getPossibleLossMs());
+        report.setPossibleLossMs(disk.stamp().getPossibleLossMs());
         kafka().flatMap(EmbeddedKafka::leadsEpoch).ifPresent(report::setLeadsEpoch);
         metadataLogEnd().ifPresent(report::setMetadataLogEnd);
         kafka().flatMap(EmbeddedKafka::quorum).ifPresent(quorum -> quorum.overtake(request.getQuorumEpoch()));
@@ -313,7 +320,14 @@ public final class BrokerNode implements RunningNode {
         long arrivedMs = transport.loop().nowMs();
         return serving()
                 .flatMap(kafka -> kafka.placement()
-                        .map(known -> proofs.prove(request, arrivedMs, known, kafka.voters(), kafka::end)))
+                        .map(known -> proofs.prove(
+                                request,
+                                arrivedMs,
+                                known,
+                                kafka.voters(),
+                                partition -> kafka.log(partition)
+                                        .filter(log -> !parts.fence().holds(LossFence.End.of(log)))
+                                        .map(UnifiedLog::logEndOffset))))
                 .orElse(ProvenEnds.getDefaultInstance());
     }
 

@@ -37,7 +37,6 @@ final class CleanStops {
         DiskStamp stamp = node.disk().stamp();
         return stamp.hasCleanStop()
                 && node.servers()
-                        .get()
                         .showsNoNoteAfter(
                                 node.self().region(), stamp.getCleanStop().getAt());
     }

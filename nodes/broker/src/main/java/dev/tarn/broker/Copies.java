@@ -90,19 +90,18 @@ final class Copies {
                 : Tail.EMPTY;
     }
 
+    static Tail tail(UnifiedLog log) {
+        long end = log.logEndOffset();
+        return new Tail(log.leaderEpochCache().epochForOffset(end - 1).orElse(Tail.NO_EPOCH), end);
+    }
+
     DiskReport.Builder addEnds(DiskReport.Builder report) {
         disk.inventory().copies().forEach((partition, held) -> report.putEnds(partition.toString(), held.end()));
         report.putAllConfirmedEpochs(disk.stamp().getConfirmedEpochsMap());
         Map<TopicPartition, Tail> tails = new HashMap<>();
         openLogs.get()
                 .ifPresentOrElse(
-                        logs -> logs.forEach(log -> {
-                            long end = log.logEndOffset();
-                            int epoch = log.leaderEpochCache()
-                                    .epochForOffset(end - 1)
-                                    .orElse(Tail.NO_EPOCH);
-                            tails.put(log.topicPartition(), new Tail(epoch, end));
-                        }),
+                        logs -> logs.forEach(log -> tails.put(log.topicPartition(), tail(log))),
                         () -> current().keySet().forEach(partition -> tails.put(partition, tail(partition))));
         tails.forEach((partition, tail) ->
                 report.putEnds(partition.toString(), tail.end()).putLastEpochs(partition.toString(), tail.epoch()));

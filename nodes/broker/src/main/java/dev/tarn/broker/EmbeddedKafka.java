@@ -208,11 +208,13 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** Of the broker's copy, saved or not. */
-    Optional<Long> end(TopicPartition partition) {
-        return loadedBroker()
-                .flatMap(loaded -> loaded.logManager().getLog(partition))
-                .map(UnifiedLog::logEndOffset);
+    Optional<UnifiedLog> log(TopicPartition partition) {
+        return loadedBroker().flatMap(loaded -> loaded.logManager().getLog(partition));
+    }
+
+    /** By the log's time. */
+    long nowMs() {
+        return time.milliseconds();
     }
 
     private Optional<KafkaRaftClient<?>> raft() {

@@ -201,7 +201,7 @@ final class Guard {
     }
 
     private Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
-        Testimony testimony = node.servers().get();
+        Testimony testimony = node.servers();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
         Map<NodeConfig, DiskReport> reports = atHand(judged, node.peers().askForEnds());
         reports.values().stream()

@@ -45,8 +45,8 @@ final class GuardedBroker extends BrokerServer {
 
         Confirmations confirmations();
 
-        /** Why a leader whose log ends there may not append these records, if there is a reason. */
-        Optional<String> checkAppend(TopicPartition partition, long end, MemoryRecords records);
+        /** Why a leader may not append these records, if there is a reason. */
+        Optional<String> checkAppend(UnifiedLog log, MemoryRecords records);
 
         /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
         Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);

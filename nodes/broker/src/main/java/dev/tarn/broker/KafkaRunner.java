@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +40,7 @@ final class KafkaRunner implements AutoCloseable {
     private final Refusals refusals;
     private final Scrubber scrubber;
     private final CatchUp catchUp;
+    private final LossWatch losses;
     private volatile Stage stage = Stage.CATCHING_UP;
 
     KafkaRunner(NodeParts node, Trims trims, EmbeddedKafka kafka) {
@@ -50,6 +50,7 @@ final class KafkaRunner implements AutoCloseable {
         refusals = new Refusals(node, kafka);
         scrubber = new Scrubber(node, kafka);
         catchUp = new CatchUp(node.layout(), kafka);
+        losses = new LossWatch(node, kafka, this::catchUp);
     }
 
     EmbeddedKafka kafka() {
@@ -69,7 +70,9 @@ final class KafkaRunner implements AutoCloseable {
     }
 
     void giveUpRefusals() throws IOException {
-        node.lostOffsets().askServers(this::heldEnds);
+        if (!refusals().isEmpty()) {
+            losses.announce();
+        }
         refusals.giveUp();
     }
 
@@ -88,7 +91,7 @@ final class KafkaRunner implements AutoCloseable {
         }
         node.health().goingOn();
         boolean overridden = node.dir().isOverridden();
-        node.lostOffsets().askServers(this::heldEnds);
+        losses.beforeStart(overridden);
         node.dir().endOverride();
 
         CleanStops.forget(node.disk());
@@ -100,6 +103,7 @@ final class KafkaRunner implements AutoCloseable {
                 node.syncer(),
                 node.notes());
         stage = Stage.SERVING;
+        losses.start();
         if (!overridden) {
             node.files().deleteStrays(placement()::hasTopic);
         }
@@ -149,15 +153,6 @@ final class KafkaRunner implements AutoCloseable {
         }
     }
 
-    /** By folder, of the copies that should have every saved record. */
-    private Map<String, Long> heldEnds() {
-        Map<String, Long> ends = node.copies().ends();
-        return kafka.placement().stream()
-                .flatMap(known -> known.copies().filter(known::isHolder))
-                .map(copy -> copy.partition().toString())
-                .collect(Collectors.toMap(folder -> folder, folder -> ends.getOrDefault(folder, 0L)));
-    }
-
     private Placement placement() {
         return kafka.placement().orElseThrow();
     }
@@ -194,6 +189,7 @@ final class KafkaRunner implements AutoCloseable {
 
     @Override
     public void close() {
+        losses.close();
         scrubber.close();
         catchUp.close();
         boolean served = isServing();

@@ -1,8 +1,11 @@
 package dev.tarn.broker;
 
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.Server;
 import dev.tarn.protocol.config.NodeConfig;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** What the jobs of one log node share. */
 record NodeParts(
@@ -19,4 +22,11 @@ record NodeParts(
         Notes notes,
         Confirmations confirmations,
         LostOffsets lostOffsets,
-        Supplier<Testimony> servers) {}
+        LossFence fence,
+        List<NodeConfig> controllers,
+        Function<Predicate<Server>, Testimony> someServers) {
+    /** Asks them all. */
+    Testimony servers() {
+        return someServers.apply(_ -> true);
+    }
+}

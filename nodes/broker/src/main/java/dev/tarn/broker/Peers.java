@@ -9,6 +9,7 @@ import dev.tarn.proto.CompareDisks;
 import dev.tarn.proto.CopyPart;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.DiskStamp;
+import dev.tarn.proto.Nothing;
 import dev.tarn.proto.ReadCopy;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
-/** Calls to the guards of the other log nodes. */
+/** Calls to the guards of the other log nodes, and to controllers. */
 final class Peers {
     private static final long TIMEOUT_MS = 1000;
     private static final long READ_TIMEOUT_MS = 10_000;
@@ -86,6 +87,21 @@ final class Peers {
 
     Map<NodeConfig, DiskReport> askForEnds() {
         return ask(roster.nodes(), CompareDisks.newBuilder().setWantsEnds(true));
+    }
+
+    /** How far it has read the control log. Empty if it doesn't answer in time. */
+    CompletableFuture<Optional<Long>> askController(NodeConfig controller) {
+        Call call =
+                Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
+        return transport
+                .call(controller.address(), call, TIMEOUT_MS)
+                .handle((reply, _) -> Optional.ofNullable(reply)
+                        .map(answer -> answer.getNodeReport().getControlOffset()));
+    }
+
+    /** Waits for those that answer in time. */
+    void tellOfPossibleLoss(long timeMs) {
+        ask(roster.nodes(), CompareDisks.newBuilder().setPossibleLossMs(timeMs));
     }
 
     /** Those of the nodes that answer in time, and say that they should vote. */

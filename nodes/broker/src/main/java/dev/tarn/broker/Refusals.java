@@ -71,9 +71,11 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
-    public Optional<String> checkAppend(TopicPartition partition, long end, MemoryRecords records) {
+    public Optional<String> checkAppend(UnifiedLog log, MemoryRecords records) {
+        TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
-                .or(() -> node.lostOffsets().objection(partition, end, records))
+                .or(() -> node.fence().objection(LossFence.End.of(log), records))
+                .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true));
     }
 

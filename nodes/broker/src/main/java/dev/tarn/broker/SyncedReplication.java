@@ -168,7 +168,7 @@ final class SyncedReplication extends ReplicaManager {
         CollectionConverters.asJava(asked)
                 .forEach((partition, records) -> OptionConverters.toJava(
                                 onlinePartition(partition.topicPartition()).flatMap(Partition::leaderLogIfLocal))
-                        .flatMap(log -> rules.checkAppend(log.topicPartition(), log.logEndOffset(), records))
+                        .flatMap(log -> rules.checkAppend(log, records))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(

@@ -110,7 +110,7 @@ final class Tails {
                 .collect(toMap(
                         TopicPartition::toString,
                         partition -> node.copies().tail(partition).end()));
-        return node.servers().get().objection(node.self().region(), ends);
+        return node.servers().objection(node.self().region(), ends);
     }
 
     private Map<NodeConfig, DiskReport> compareAll() throws IOException, InterruptedException {

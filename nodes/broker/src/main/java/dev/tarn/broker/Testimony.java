@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
@@ -71,9 +72,9 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
      */
     Optional<String> objection(String region, Map<String, Long> ends) {
         for (var witness : reports.entrySet()) {
-            for (var read : positions(witness.getValue()).entrySet()) {
+            for (var read : positions(witness.getValue(), _ -> true).entrySet()) {
                 // A server may still have a replica of a dataset that was deleted.
-                if (ends.getOrDefault(read.getKey(), Long.MAX_VALUE) < read.getValue()) {
+                if (ends.getOrDefault(read.getKey().toString(), Long.MAX_VALUE) < read.getValue()) {
                     return Optional.of(witness.getKey().getName() + " has read saved records of " + read.getKey()
                             + " that no disk at hand holds");
                 }
@@ -145,24 +146,30 @@ record Testimony(KafkaLayout layout, List<Server> servers, Map<Server, ServerRep
                 .toList();
     }
 
-    /** By folder, how far any server has read. */
-    Map<String, Long> furthest() {
-        Map<String, Long> furthest = new HashMap<>();
+    /** How far any server has read, by its control state and by those of its replicas that count. */
+    Map<TopicPartition, Long> furthest(Predicate<ReplicaReport> counts) {
+        Map<TopicPartition, Long> furthest = new HashMap<>();
         reports.values()
-                .forEach(report -> positions(report).forEach((folder, at) -> furthest.merge(folder, at, Math::max)));
+                .forEach(report ->
+                        positions(report, counts).forEach((partition, at) -> furthest.merge(partition, at, Math::max)));
         return furthest;
     }
 
-    private Map<String, Long> positions(ServerReport report) {
-        Map<String, Long> positions = new LinkedHashMap<>();
-        positions.put(folder(Topic.CONTROL, 0), report.getControlOffset());
-        for (ReplicaReport replica : report.getReplicasList()) {
-            positions.put(folder(Topic.stream(replica.getDatasetId()), replica.getPartition()), replica.getPosition());
-        }
+    private Map<TopicPartition, Long> positions(ServerReport report, Predicate<ReplicaReport> counts) {
+        Map<TopicPartition, Long> positions = new LinkedHashMap<>();
+        positions.put(new TopicPartition(layout.name(Topic.CONTROL), 0), report.getControlOffset());
+        report.getReplicasList().stream()
+                .filter(counts)
+                .forEach(replica -> positions.put(partitionOf(replica), replica.getPosition()));
         return positions;
     }
 
-    private String folder(Topic topic, int partition) {
-        return new TopicPartition(layout.name(topic), partition).toString();
+    TopicPartition partitionOf(ReplicaReport replica) {
+        return new TopicPartition(layout.name(Topic.stream(replica.getDatasetId())), replica.getPartition());
+    }
+
+    /** Until then its position is 0, whatever its files hold. */
+    static boolean hasOpened(ReplicaReport replica) {
+        return !replica.getState().equals("opening");
     }
 }

@@ -1,24 +1,16 @@
 package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
-import dev.tarn.proto.ReplicaReport;
-import dev.tarn.proto.Server;
-import dev.tarn.proto.ServerReport;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -42,8 +34,7 @@ class LostOffsetsTest {
 
     private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
     private final TopicPartition stream = new TopicPartition(layout.name(Topic.stream(1)), 0);
-    private final AtomicLong replicaAt = new AtomicLong(30);
-    private final LostOffsets lost = new LostOffsets(layout, () -> CUT_AT_TEN, this::testimony);
+    private final LostOffsets lost = new LostOffsets(layout, () -> CUT_AT_TEN);
 
     @Test
     void onlyHeartbeatsGoBelowACut() {
@@ -52,25 +43,8 @@ class LostOffsetsTest {
         assertThat(objection(10, WRITE)).isEmpty();
     }
 
-    @Test
-    void noWriteGoesBelowAReplicaWhileThatStaysAhead() {
-        lost.askServers(() -> Map.of(stream.toString(), 20L));
-        assertThat(objection(29, WRITE)).isPresent();
-        assertThat(objection(29, HEARTBEAT)).isEmpty();
-        assertThat(objection(30, WRITE)).isEmpty();
-        replicaAt.set(20);
-        await().atMost(Duration.ofMinutes(1)).until(() -> objection(20, WRITE).isEmpty());
-    }
-
     private Optional<String> objection(long end, StreamRecord record) {
         return lost.objection(
                 stream, end, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(record.toByteArray())));
-    }
-
-    private Testimony testimony() {
-        ServerReport report = ServerReport.newBuilder()
-                .addReplicas(ReplicaReport.newBuilder().setDatasetId(1).setPosition(replicaAt.get()))
-                .build();
-        return new Testimony(layout, List.of(Server.getDefaultInstance()), Map.of(Server.getDefaultInstance(), report));
     }
 }

@@ -60,6 +60,7 @@ public final class Controller implements CallHandler, AutoCloseable {
     private final ControlLog log;
     private final Commands commands;
     private final Standby standby;
+    private final long notedOffset;
 
     private @Nullable RegionManager manager;
     private long lastTickMs;
@@ -88,6 +89,7 @@ public final class Controller implements CallHandler, AutoCloseable {
         this.cluster = cluster;
         this.node = node;
         this.budget = budget;
+        notedOffset = witnesses.lastSeen().getNextOffset();
         loop = environment.loop();
         admin = environment.admin();
         meters = environment.meters();
@@ -298,7 +300,9 @@ public final class Controller implements CallHandler, AutoCloseable {
     }
 
     private Reply describe() {
-        NodeReport.Builder described = NodeReport.newBuilder().setReady(ready());
+        NodeReport.Builder described = NodeReport.newBuilder()
+                .setReady(ready())
+                .setControlOffset(Math.max(notedOffset, state().getNextOffset()));
         logLost().ifPresent(described::setLogLost);
         if (active) {
             described.setRegion(report);

@@ -25,7 +25,7 @@ record Padding(Loop loop, Log log) {
                 .filter(lost -> lost.getDatasetId() == dataset.getId())
                 .forEach(lost -> named[lost.getPartition()] = Math.max(named[lost.getPartition()], lost.getPosition()));
         byte[] heartbeat = StreamMarks.heartbeat(dataset);
-        return StreamMarks.all(StreamMarks.append(log, dataset, named.length)).thenCompose(marks -> {
+        return StreamMarks.all(StreamMarks.acceptLoss(log, dataset)).thenCompose(marks -> {
             CompletableFuture<Void> padded = CompletableFuture.completedFuture(null);
             for (int i = 0; i < named.length; i++) {
                 int partition = i;

@@ -18,6 +18,7 @@ public final class DiskRows {
         List<ObjectNode> rows = new ArrayList<>();
         add(rows, node, "waiting", disk.getWaiting().isEmpty() ? Map.of() : Map.of("", disk.getWaiting()));
         add(rows, node, "refusing", disk.getRefusingMap());
+        add(rows, node, "holding", disk.getHoldingMap());
         add(rows, node, "damaged", disk.getDamagedMap());
         add(rows, node, "repaired", disk.getRepairedMap());
         return rows;

@@ -27,6 +27,7 @@ final class ReplicaReports {
                 .addAllReadyPushes(replica.bases().readyPushes())
                 .setHalted(replica.halted())
                 .setLogLost(replica.state() instanceof Halted(Halt halt) && halt.logLost())
+                .setLossesAccepted(replica.lossesPerhapsSeen())
                 .setTrouble(trouble(replica))
                 .setOutOfRoom(room.streamsStalled() || (loading && room.basesStalled()))
                 .setOutgrown(room.outgrown(replica.id().datasetId()))

@@ -83,7 +83,8 @@ final class LogOverride extends Subcommand {
         boolean needed = stopped || !holding.isEmpty();
         boolean overridden = confirm && (stopped || taken > 0);
         String outcome = overridden
-                ? "Overridden. `tarn status` shows whether they have gone on."
+                ? "Overridden. `tarn status` shows whether they have gone on, and which datasets then wait for"
+                        + " servers or for `tarn dataset accept-loss`."
                 : confirm
                         ? "None of them can be overridden."
                         : "Nothing was changed. If the disks that they need will never return, add --confirm.";

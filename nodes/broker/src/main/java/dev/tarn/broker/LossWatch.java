@@ -1,0 +1,171 @@
+package dev.tarn.broker;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tarn.broker.LossFence.End;
+import dev.tarn.broker.Placement.Copy;
+import dev.tarn.log.KafkaLayout;
+import dev.tarn.log.Topic;
+import dev.tarn.proto.DiskReport;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises and lowers the {@link LossFence}, on every log node. An override is one sign of a loss. But disks that were all rolled
+ * back together agree with each other, so after a start each server and controller is asked how far it has read, until it has answered.
+ */
+final class LossWatch implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LossWatch.class);
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    interface Metadata {
+        /** Blocks until the node has all that the quorum had committed, and returns whether it does. */
+        boolean catchUp() throws InterruptedException;
+    }
+
+    private final NodeParts node;
+    private final EmbeddedKafka kafka;
+    private final Metadata metadata;
+    private final LossFence fence;
+    private final Set<String> heard = new HashSet<>();
+    private final Thread thread =
+            Thread.ofPlatform().name("tarn-log-losses").daemon().unstarted(this::watch);
+
+    private volatile boolean closed;
+
+    LossWatch(NodeParts node, EmbeddedKafka kafka, Metadata metadata) {
+        this.node = node;
+        this.kafka = kafka;
+        this.metadata = metadata;
+        fence = node.fence();
+    }
+
+    /** Before the broker may lead anything. */
+    void beforeStart(boolean overridden) throws IOException, InterruptedException {
+        node.peers().askForEnds().values().forEach(report -> fence.raise(report.getPossibleLossMs()));
+        if (overridden) {
+            announce();
+        } else if (placement().copies().anyMatch(placement()::isHolder)) {
+            askUnheard();
+        }
+        save();
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** The log may have lost records until now. */
+    void announce() throws IOException {
+        fence.raise(kafka.nowMs());
+        save();
+        node.peers().tellOfPossibleLoss(fence.possibleLossMs());
+    }
+
+    private void save() throws IOException {
+        if (fence.possibleLossMs() != node.disk().stamp().getPossibleLossMs()) {
+            node.disk().update(stamp -> stamp.setPossibleLossMs(fence.possibleLossMs()));
+        }
+    }
+
+    private void watch() {
+        try {
+            while (!closed) {
+                try {
+                    review();
+                    askUnheard();
+                } catch (IOException | RuntimeException failure) {
+                    if (!closed) {
+                        LOG.warn("Can't look for lost records now: {}", failure.toString());
+                    }
+                }
+                Thread.sleep(POLL);
+            }
+        } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void review() throws IOException {
+        if (fence.possibleLossMs() == 0) {
+            return;
+        }
+        Placement now = placement();
+        List<End> copies = now.copies().map(copy -> end(copy.partition())).toList();
+        fence.review(now.image().topics().topicsByName().keySet(), copies, node::servers);
+        save();
+        if (fence.possibleLossMs() > 0) {
+            node.peers().tellOfPossibleLoss(fence.possibleLossMs());
+        }
+    }
+
+    private End end(TopicPartition partition) {
+        return kafka.log(partition).map(End::of).orElseGet(() -> End.ofNoCopy(partition));
+    }
+
+    private void askUnheard() throws IOException, InterruptedException {
+        Map<NodeConfig, CompletableFuture<Optional<Long>>> controllers = Maps.toMap(
+                node.controllers().stream()
+                        .filter(controller -> !heard.contains(controller.name()))
+                        .toList(),
+                node.peers()::askController);
+        Testimony testimony = node.someServers().apply(server -> !heard.contains(server.getName()));
+        Map<TopicPartition, Long> read = testimony.furthest(fence::counts);
+        TopicPartition control = new TopicPartition(node.layout().name(Topic.CONTROL), 0);
+        controllers.values().forEach(answer -> answer.join().ifPresent(at -> read.merge(control, at, Math::max)));
+        // A copy that has just fallen out of sync only seems to have lost records.
+        if (!read.isEmpty() && findLost(read).isPresent() && metadata.catchUp()) {
+            Optional<TopicPartition> lost = findLost(read);
+            if (lost.isPresent()) {
+                LOG.error("The log has lost records of {} that were read", lost.get());
+                announce();
+            }
+        }
+        controllers.forEach((controller, answer) -> answer.join().ifPresent(_ -> heard.add(controller.name())));
+        testimony.reports().forEach((server, report) -> {
+            if (report.getReplicasList().stream().allMatch(Testimony::hasOpened)) {
+                heard.add(server.getName());
+            }
+        });
+    }
+
+    /** One of which nothing at hand has as much as was read, though this copy or all that Kafka counts on are at hand. */
+    private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
+        Map<String, Long> ends = new HashMap<>(node.copies().ends());
+        Set<Integer> atHand = new HashSet<>();
+        for (Map.Entry<NodeConfig, DiskReport> peer : node.peers().askForEnds().entrySet()) {
+            peer.getValue().getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max));
+            atHand.add(KafkaLayout.brokerId(peer.getKey()));
+        }
+        Placement now = placement();
+        return read.entrySet().stream()
+                .filter(at -> at.getValue() > ends.getOrDefault(at.getKey().toString(), 0L))
+                .flatMap(at -> now.partition(at.getKey()).stream())
+                .filter(copy -> now.isHolder(copy) || copy.holders().allMatch(atHand::contains))
+                .map(Copy::partition)
+                .filter(partition -> !fence.holds(end(partition)))
+                .findFirst();
+    }
+
+    private Placement placement() {
+        return kafka.placement().orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(1));
+    }
+}
