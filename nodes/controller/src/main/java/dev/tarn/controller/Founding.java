@@ -92,7 +92,7 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
     }
 
     static Optional<String> sign(Witnesses.Survey servers) {
-        if (servers.holders().isEmpty() && !servers.conclusive()) {
+        if (servers.holders().isEmpty() && !servers.isConclusive(ControlFold.EMPTY)) {
             throw new TarnException(
                     ErrorCode.UNAVAILABLE,
                     "There is none yet. It is founded once half of the servers in most regions say that they know of no"
@@ -100,7 +100,7 @@ record Founding(Log log, LogAdmin admin, Witnesses witnesses, Members members, C
         }
         return servers.holders().stream()
                 .findFirst()
-                .map(holder -> "server " + holder.server().name() + " holds a state from it");
+                .map(holder -> "server " + holder.server().getName() + " holds a state from it");
     }
 
     /** Why a state that was read to the topic's end is not the cluster's, if it isn't. */

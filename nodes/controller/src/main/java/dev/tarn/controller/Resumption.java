@@ -65,10 +65,11 @@ final class Resumption {
             return;
         }
         running = true;
-        witnesses
-                .ask()
+        Witnesses asked = witnesses.with(own);
+        asked.ask()
                 .thenCompose(servers -> noticed || isDisowned(own, servers)
-                        ? furthest(topic, own, servers).thenComposeAsync(state -> append(topic, state, own), loop)
+                        ? furthestOfAll(topic, own, asked, servers)
+                                .thenComposeAsync(state -> append(topic, state, own), loop)
                         : CompletableFuture.completedFuture(null))
                 .whenCompleteAsync(
                         (_, failure) -> {
@@ -90,10 +91,22 @@ final class Resumption {
         return 2 * differing > servers.holders().size();
     }
 
+    /** The furthest state may name servers that haven't been asked. */
+    private CompletableFuture<ClusterState> furthestOfAll(
+            Topic topic, ClusterState own, Witnesses asked, Witnesses.Survey servers) {
+        return furthest(topic, own, servers).thenCompose(state -> {
+            Witnesses all = asked.with(state);
+            if (all.servers().size() > asked.servers().size()) {
+                return all.ask().thenCompose(more -> furthestOfAll(topic, own, all, more));
+            }
+            if (!servers.isConclusive(state)) {
+                throw new TarnException(ErrorCode.UNAVAILABLE, "Half of the servers in most regions must answer");
+            }
+            return CompletableFuture.completedFuture(state);
+        });
+    }
+
     private CompletableFuture<ClusterState> furthest(Topic topic, ClusterState own, Witnesses.Survey servers) {
-        if (!servers.conclusive()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "Half of the servers in most regions must answer");
-        }
         List<Witness> ofThisLog = servers.holders().stream()
                 .filter(holder -> holder.standing().getPosition().getLogId() == topic.identity())
                 .toList();

@@ -173,6 +173,12 @@ final class FakeCluster implements Transport {
                         && States.healthyRegions(state()).size() == 3);
     }
 
+    /** One that no controller's cluster file lists. */
+    void addServer(String name, String region) {
+        servers.put(name, new FakeServer(node(name, Role.SERVER, region)));
+        loop.runUntil(5000, () -> state().containsServers(name));
+    }
+
     private static NodeConfig node(String name, Role role, String region) {
         return new NodeConfig(name, role, region, name, name, name, 1, name);
     }

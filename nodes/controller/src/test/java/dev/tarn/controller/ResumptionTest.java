@@ -91,6 +91,24 @@ class ResumptionTest {
     }
 
     @Test
+    void aServerThatWasAddedLaterMayHoldTheOnlyCopyOfAChange() {
+        List<String> listed = List.copyOf(cluster.servers.keySet());
+        cluster.addServer("east-added", "east");
+        cluster.loop.runFor(2_000);
+        cluster.paused.addAll(listed);
+        cluster.loop.runFor(1_000);
+        cluster.run(command().setSetQuota(Quota.newBuilder().setKeysPerSecond(77)));
+        cluster.loop.runFor(2_000);
+        loseTheEnd();
+        controllers.forEach(cluster::startController);
+        cluster.paused.clear();
+        cluster.loop.runFor(10_000);
+        override(controllers);
+        assertThat(cluster.dataset().getQuota().getKeysPerSecond()).isEqualTo(77);
+        assertAllGoOn();
+    }
+
+    @Test
     void itWaitsForMostServers() {
         loseTheEnd();
         cluster.servers.keySet().stream()
