@@ -79,6 +79,7 @@ public final class BrokerNode implements RunningNode {
     private final Health health;
     private final Trims trims;
     private final EndProofs proofs;
+    private final Supplier<List<Server>> servers;
     /** For calls that read or write files. */
     private final ExecutorService fileWork = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("tarn-log-files").daemon().factory());
@@ -113,7 +114,7 @@ public final class BrokerNode implements RunningNode {
         supervisor = new Supervisor(roster::lineup, node, transport, this::kafka);
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
-        Supplier<List<Server>> servers = () -> Testimony.servers(cluster, state.get());
+        servers = () -> Testimony.servers(cluster, state.get());
         parts = new NodeParts(
                 layout,
                 node,
@@ -199,7 +200,7 @@ public final class BrokerNode implements RunningNode {
         Gauge.builder("tarn.log.copies.behind", () -> broker.copiesOutOfSync().orElse(null))
                 .description("This node's copies of partitions that are not in sync")
                 .register(metrics);
-        broker.timekeeper.start(broker.transport, metrics);
+        broker.timekeeper.start(broker.transport, broker.servers, metrics);
         broker.supervisor.start(metrics);
         broker.votes.start();
         broker.starter.start();

@@ -10,6 +10,9 @@ import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Reply;
+import dev.tarn.proto.Server;
+import dev.tarn.proto.ServerReport;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
 import io.micrometer.core.instrument.Gauge;
@@ -32,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.utils.Time;
@@ -47,6 +51,7 @@ final class Timekeeper implements AutoCloseable {
             Call.newBuilder().setDescribeNode(Nothing.getDefaultInstance()).build();
     private static final long PERIOD_MS = 250;
     private static final long TIMEOUT_MS = 1_000;
+    private static final long SERVERS_TIMEOUT_MS = 2_000;
     private static final long SAVE_MS = 2_000;
     private static final int NODES_ASKED_IN_A_REGION = 3;
 
@@ -75,14 +80,14 @@ final class Timekeeper implements AutoCloseable {
         keptOffsetMs = keeping.keptOffsetMs();
     }
 
-    void start(Transport transport, MeterRegistry metrics) {
+    void start(Transport transport, Supplier<List<Server>> servers, MeterRegistry metrics) {
         Gauge.builder("tarn.log.clock.skew.seconds", this::skewSeconds)
                 .description("How far this machine's clock is ahead of the log's time")
                 .register(metrics);
         Gauge.builder("tarn.log.clock.in.doubt", () -> time.isDone() && !standing.getConfirmed() ? 1 : 0)
                 .description("1 while most regions' clocks don't bear out the log's time")
                 .register(metrics);
-        thread.scheduleWithFixedDelay(() -> round(transport), 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(() -> round(transport, servers), 0, PERIOD_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Blocks until a majority of regions has answered. The log could save nothing before that. */
@@ -107,7 +112,7 @@ final class Timekeeper implements AutoCloseable {
         return report.hasLogMs() ? (report.getWallMs() - report.getLogMs()) / 1000.0 : 0;
     }
 
-    private void round(Transport transport) {
+    private void round(Transport transport, Supplier<List<Server>> servers) {
         try {
             List<Heard> heard = hear(transport);
             Long sinceMs = wantedSinceMs;
@@ -116,7 +121,7 @@ final class Timekeeper implements AutoCloseable {
                 errors.note(time.join(), heard, roster.majority(), memberNames());
                 keeping.steer(heard);
             } else if (sinceMs != null) {
-                keeping.tryToStart(heard, monotonicMs() - sinceMs);
+                keeping.tryToStart(heard, () -> keptBy(servers.get(), transport), monotonicMs() - sinceMs);
             }
             boolean changed = !standing.equals(keeping.report());
             standing = keeping.report();
@@ -166,6 +171,22 @@ final class Timekeeper implements AutoCloseable {
         heard.put(self, heard(self, nowMs, report().toBuilder().clearLogMs().build()));
         earlier.putAll(heard);
         return List.copyOf(heard.values());
+    }
+
+    private static List<ClockReading> keptBy(List<Server> servers, Transport transport) {
+        Call call = Call.newBuilder()
+                .setDescribeServer(Nothing.getDefaultInstance())
+                .build();
+        long sentMs = monotonicMs();
+        List<CompletableFuture<Optional<ClockReading>>> answers = servers.stream()
+                .map(server -> transport
+                        .call(server.getAddress(), call, SERVERS_TIMEOUT_MS)
+                        .handle((reply, _) -> Optional.ofNullable(reply)
+                                .map(Reply::getServerReport)
+                                .filter(ServerReport::hasKeptLogMs)
+                                .map(report -> ClockReading.of(report.getKeptLogMs(), sentMs, monotonicMs()))))
+                .toList();
+        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
     }
 
     private static Heard heard(NodeConfig node, long sentMs, ClockReport report) {

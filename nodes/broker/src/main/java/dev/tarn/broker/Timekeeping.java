@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><b>Unset</b>, until a majority of regions answers. It then takes the log's time from a node that runs, or else
- *       the time on which a majority's wall clocks agree, and is confirmed. But a machine that has stayed up has kept the time,
+ *       the time on which a majority's wall clocks agree, and is confirmed. But a machine or a server that has stayed up has kept the time,
  *       and if the wall clocks differ from that, it goes on from there in doubt. With none of these, it guesses.
  *   <li><b>Confirmed</b>: it follows the majority within {@link #TOLERANCE_MS}, and runs on by itself without one.
  *   <li><b>In doubt</b>: the majority differs, or there has been none. If the majority comes round, the times were right
@@ -102,8 +103,12 @@ final class Timekeeping {
         return (open == null ? report : report.addDoubts(open)).build();
     }
 
-    /** Sets the time if what was heard is enough. */
-    void tryToStart(List<Heard> all, long waitedMs) {
+    /**
+     * Sets the time if what was heard is enough.
+     *
+     * @param servers the times that they have kept. They are asked only if no log node has
+     */
+    void tryToStart(List<Heard> all, Supplier<List<ClockReading>> servers, long waitedMs) {
         boolean patient = waitedMs < START_PATIENCE_MS;
         List<Heard> heard = all.stream()
                 .filter(node -> !patient || node.wall == null || node.wall.errorMs() <= EXACT_MS)
@@ -118,8 +123,9 @@ final class Timekeeping {
             return;
         }
         long floor = heard.stream().mapToLong(node -> node.report.getFloorMs()).reduce(floorMs, Math::max);
-        List<ClockReading> kept =
+        List<ClockReading> keptByNodes =
                 heard.stream().flatMap(node -> node.kept().stream()).toList();
+        List<ClockReading> kept = keptByNodes.isEmpty() && running.isEmpty() ? servers.get() : keptByNodes;
         boolean resumes = running.isEmpty()
                 && !kept.isEmpty()
                 && kept.stream()
@@ -128,7 +134,8 @@ final class Timekeeping {
         SteeredTime started = new SteeredTime(
                 monotonicMs,
                 resumes
-                        ? ClockReading.median(kept).offsetMs()
+                        // A machine that was frozen has kept too early a time.
+                        ? Math.max(ClockReading.median(kept).offsetMs(), floor - monotonicMs.getAsLong())
                         : agreed.map(found -> mostExact(found, heard)).orElseGet(() -> guess(heard, floor)));
         long nowMs = started.milliseconds();
         time = started;

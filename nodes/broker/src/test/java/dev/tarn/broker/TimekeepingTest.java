@@ -27,6 +27,7 @@ class TimekeepingTest {
     private final Node central = new Node("central");
     private final Node west = new Node("west");
     private final List<Node> nodes = List.of(east, central, west);
+    private List<ClockReading> keptByServers = List.of();
     private long nowMs;
 
     private final class Node {
@@ -82,7 +83,7 @@ class TimekeepingTest {
             if (keeping.time().isPresent()) {
                 keeping.steer(heard);
             } else {
-                keeping.tryToStart(heard, nowMs - startedMs);
+                keeping.tryToStart(heard, () -> keptByServers, nowMs - startedMs);
             }
             keeping.time().ifPresent(time -> {
                 assertThat(time.milliseconds()).isGreaterThan(lastMs);
@@ -213,6 +214,38 @@ class TimekeepingTest {
         assertThat(east.doubts())
                 .singleElement()
                 .satisfies(doubt -> assertThat(doubt.getFromMs()).isBetween(stoppedMs - 1_000, stoppedMs + 1_000));
+    }
+
+    @Test
+    void aMachineThatWasFrozenDoesNotTakeTheTimeBack() {
+        startAll();
+        west.up = false;
+        west.frozenMs = HOUR_MS;
+        ClockReport frozen = west.report();
+        run(HOUR_MS);
+        nodes.forEach(node -> node.up = false);
+        east.start();
+        central.start();
+        west.start(frozen.toBuilder().setKeptMs(EPOCH_MS + nowMs - HOUR_MS).build());
+        run(1_000);
+        assertThat(nodes).allSatisfy(node -> assertThat(node.errorMs()).isGreaterThan(-2_000));
+    }
+
+    @Test
+    void aServerThatStaysUpKeepsTheTimeThroughARestartOfAllTheLogsMachines() {
+        startAll();
+        keptByServers = List.of(new ClockReading(EPOCH_MS, ERROR_MS));
+        nodes.forEach(node -> node.up = false);
+        run(HOUR_MS);
+        startAll();
+        assertRightAllAlong(east, central, west);
+
+        nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
+        startAll();
+        for (Node node : nodes) {
+            assertThat(Math.abs(node.errorMs())).isLessThanOrEqualTo(3 * ERROR_MS);
+            assertThat(node.keeping.report().getConfirmed()).isFalse();
+        }
     }
 
     @Test

@@ -297,6 +297,7 @@ public final class ServerCore implements CallHandler {
                 .setMayHaveLostNote(note.isEmpty())
                 .setLogNote(note.orElse(LogNote.getDefaultInstance()))
                 .setStrained(strained);
+        resources.clockWitness().keptMs().ifPresent(report::setKeptLogMs);
         replicas.describe(report);
         control.logLost().ifPresent(report::addTroubles);
         reporter.refusal().ifPresent(report::addTroubles);

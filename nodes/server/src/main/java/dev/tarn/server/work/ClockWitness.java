@@ -25,11 +25,15 @@ public final class ClockWitness {
     /** Log nodes' times may be this far apart. */
     private static final long TOLERANCE_MS = 500;
 
+    /** Heartbeats that wait for the log use it this often at least. */
+    private static final long IN_USE_MS = 120_000;
+
     private final Loop loop;
     private final Consumer<Members> logNodes;
     private final @Nullable IntFunction<CompletableFuture<ClockReport>> source;
     private ClockReport report = ClockReport.getDefaultInstance();
     private ClockReading reading = new ClockReading(0, 0);
+    private @Nullable ClockReading confirmed;
     private long answeredMs;
     private long nextAskMs = Long.MIN_VALUE;
     private int failures;
@@ -80,6 +84,13 @@ public final class ClockWitness {
         return sure ? OptionalLong.of(timeMs + reading.errorMs() + TOLERANCE_MS) : OptionalLong.empty();
     }
 
+    /** The time that was last confirmed, as it has run on here. A log whose machines have all restarted has no other measure of the outage. */
+    public OptionalLong keptMs() {
+        return confirmed != null && loop.nowMs() - nextAskMs <= IN_USE_MS
+                ? OptionalLong.of(loop.nowMs() + confirmed.offsetMs())
+                : OptionalLong.empty();
+    }
+
     /** Whether it knows nothing yet, but soon should. */
     public boolean isAwaited() {
         refresh();
@@ -108,6 +119,7 @@ public final class ClockWitness {
                                 report = answer;
                                 reading = ClockReading.of(answer.getLogMs(), sentMs, loop.nowMs());
                                 answeredMs = sentMs;
+                                confirmed = answer.getConfirmed() ? reading : confirmed;
                             }
                         },
                         loop);
