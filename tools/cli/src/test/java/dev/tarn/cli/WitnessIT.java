@@ -3,6 +3,8 @@ package dev.tarn.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
@@ -17,6 +19,7 @@ import dev.tarn.log.KafkaLogAdmin;
 import dev.tarn.log.Log;
 import dev.tarn.log.LogAdmin;
 import dev.tarn.log.Topic;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.config.Role;
@@ -28,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -174,6 +178,7 @@ class WitnessIT {
     @Test
     @Order(4)
     void anOperatorCanGiveTheWritesUpAndTheWitnessStillKeepsThem() throws Exception {
+        cluster.local().kill(servers("west"));
         rollEastBackWithCentralAsItsOnlyWitness();
         awaitObjection();
         CommandResult dryRun = cluster.run("log", "override");
@@ -194,11 +199,30 @@ class WitnessIT {
         assertThat(holds("kept", lastKey)).isTrue();
     }
 
+    /** West's server has been down since before the lost writes, and all that have them are down now. */
     @Test
-    @Order(4)
-    void theLostWritesCanBeExportedAndThenWritesGoOn(@TempDir Path dir) throws IOException {
+    @Order(5)
+    void aReplicaThatNeverHadTheLostWritesDoesNotAnswerWithoutThem() {
         eventually(() -> assertThat(cluster.local().nodes(node -> node.role() == Role.CONTROLLER))
                 .allMatch(LocalNode::isReady));
+        cluster.local().kill(servers("east", "central"));
+        launch(servers("west"));
+        try (TarnClient client = TarnClient.connect(cluster.config(), "west")) {
+            Supplier<Throwable> read =
+                    () -> catchThrowable(() -> client.raw("saved").get(key(written - 1)));
+            eventually(() -> assertThat(
+                            read.get() == null || cluster.run("status").stdout().contains("It can't append to the log"))
+                    .isTrue());
+            assertThat(read.get()).as("the refusal").isInstanceOf(TarnException.class);
+            assertThatThrownBy(() -> client.raw("saved").put(key(0), key(0))).isInstanceOf(TarnException.class);
+        } finally {
+            launch(servers("east", "central"));
+        }
+    }
+
+    @Test
+    @Order(6)
+    void theLostWritesCanBeExportedAndThenWritesGoOn(@TempDir Path dir) throws IOException {
         eventually(() -> assertThat(cluster.run("status").stdout()).contains("The log has lost records"));
         Path file = dir.resolve("saved.jsonl");
         eventually(() -> {
@@ -319,6 +343,11 @@ class WitnessIT {
     private static List<LocalNode> logs(String... regions) {
         return cluster.local()
                 .nodes(node -> node.role() == Role.LOG && List.of(regions).contains(node.region()));
+    }
+
+    private static List<LocalNode> servers(String... regions) {
+        return cluster.local()
+                .nodes(node -> node.role() == Role.SERVER && List.of(regions).contains(node.region()));
     }
 
     private static Path dir(LocalNode node) {
