@@ -54,6 +54,8 @@ final class Ticker implements AutoCloseable {
                         "Can't write the disk's stamp. The node ends, since a loss on this disk would go unseen",
                         failure);
                 Runtime.getRuntime().halt(1);
+            } else if (!closing) {
+                LOG.warn("Can't write the disk's stamp now: {}", failure.toString());
             }
         }
     }
