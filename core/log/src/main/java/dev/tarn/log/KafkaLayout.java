@@ -43,6 +43,7 @@ public final class KafkaLayout {
             "max.message.bytes", String.valueOf(MAX_BATCH_BYTES));
 
     private static final String UNKNOWN = "broker ";
+    private static final Pattern BATCH = Pattern.compile("tarn-.*-batch-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final ClusterConfig cluster;
     private final int regionsWithCopies;
@@ -120,6 +121,11 @@ public final class KafkaLayout {
             return Optional.of(Topic.stream(id(match, 1)));
         }
         return Optional.of(match.group(2) == null ? Topic.CONTROL : Topic.batch(id(match, 2), id(match, 3)));
+    }
+
+    /** Of any cluster. */
+    public static boolean isBatch(String name) {
+        return BATCH.matcher(name).matches();
     }
 
     private static long id(Matcher match, int group) {

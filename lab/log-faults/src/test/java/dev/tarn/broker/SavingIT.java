@@ -32,11 +32,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -167,6 +169,7 @@ class SavingIT {
                                     .get()
                                     .size()
                             == copies.size());
+            assertThatAPushOutlastsTheRoomForStreams(topic, copies.size());
             assertThatThrownBy(() -> {
                         for (int segments = copies.size(); segments <= LogCluster.DESCRIPTORS / 3; segments++) {
                             log.append(topic, 0, new byte[600_000]).get();
@@ -188,6 +191,29 @@ class SavingIT {
         eventually(
                 "it has room again",
                 () -> move(elsewhere.partition, List.of(0, 4, 2)).get() == null);
+    }
+
+    /** Only a push or a checkpoint lets a stream that has grown be trimmed. */
+    private void assertThatAPushOutlastsTheRoomForStreams(Topic growing, int held) throws Exception {
+        for (int segments = held; segments <= LogCluster.DESCRIPTORS / 3 * 7 / 8 + 1; segments++) {
+            log.append(growing, 0, new byte[600_000]).get();
+        }
+        eventually("a stream is refused", () -> create(Topic.stream(3)).isPresent());
+        assertThat(create(Topic.batch(2, 1))).isEmpty();
+    }
+
+    /** Why one copy on node 4 would be refused. */
+    private Optional<String> create(Topic topic) throws InterruptedException {
+        NewTopic one = new NewTopic(new KafkaLayout(cluster.config).name(topic), Map.of(0, List.of(brokerId(4))));
+        try {
+            admin.createTopics(List.of(one), new CreateTopicsOptions().validateOnly(true))
+                    .all()
+                    .get();
+            return Optional.empty();
+        } catch (ExecutionException refused) {
+            assertThat(refused).hasMessageContaining("log4 would have");
+            return Optional.of(refused.getMessage());
+        }
     }
 
     /** A compacted topic would refuse a record without a key, and erase those that it has. */

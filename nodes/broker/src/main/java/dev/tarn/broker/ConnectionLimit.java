@@ -29,6 +29,12 @@ final class ConnectionLimit {
     /** Each takes a descriptor, of those that no connection can, and two mappings, of which the JVM needs some too. */
     static final int SEGMENTS = Math.min(DESCRIPTORS / 3, (mappings() - 4096) / 2);
 
+    /** New streams and moves leave these for the others to grow. */
+    static final int SEGMENTS_FOR_GROWTH = SEGMENTS / 8;
+
+    /** Pushes leave these. */
+    static final int LAST_SEGMENTS = SEGMENTS / 32;
+
     private static final int MAX_WAKES = 200;
     private static final long WAKE_GAP_NANOS = 100_000;
 

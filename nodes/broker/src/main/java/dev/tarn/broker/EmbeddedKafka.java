@@ -158,13 +158,17 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
     @Override
     public int mostCopies() {
         List<UnifiedLog> logs = logs().orElse(List.of());
-        // The rest is for them to grow.
-        return logs.size() + ConnectionLimit.spareSegments(logs) - ConnectionLimit.SEGMENTS / 8;
+        return logs.size() + ConnectionLimit.spareSegments(logs) - ConnectionLimit.SEGMENTS_FOR_GROWTH;
+    }
+
+    @Override
+    public int copiesForPushes() {
+        return ConnectionLimit.SEGMENTS_FOR_GROWTH - ConnectionLimit.LAST_SEGMENTS;
     }
 
     @Override
     public boolean isShortOfSegments() {
-        return ConnectionLimit.spareSegments(logs().orElse(List.of())) < ConnectionLimit.SEGMENTS / 32;
+        return ConnectionLimit.spareSegments(logs().orElse(List.of())) < ConnectionLimit.LAST_SEGMENTS;
     }
 
     /** Whether so many more bytes would start a segment. */

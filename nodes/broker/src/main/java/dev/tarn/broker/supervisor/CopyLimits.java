@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import dev.tarn.log.KafkaLayout;
+import dev.tarn.proto.LogVitals;
 import dev.tarn.protocol.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +22,18 @@ import org.apache.kafka.image.TopicImage;
 /**
  * Refuses partitions for which a log node has no descriptors or mappings left. It would end, and again at each start.
  *
- * @param most the copies that each node has said it can hold
+ * @param most what each node has last said of the copies that it can hold
  */
-record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
+record CopyLimits(MetadataImage image, Map<NodeConfig, LogVitals> most) {
     static final CopyLimits NONE = new CopyLimits(MetadataImage.EMPTY, Map.of());
 
     Optional<CreateTopicsResponseData> refusal(CreateTopicsRequestData request) {
-        return objection(request.topics().stream()
-                        .filter(topic -> image.topics().getTopic(topic.name()) == null)
-                        .flatMap(topic -> topic.assignments().stream())
-                        .flatMap(partition -> partition.brokerIds().stream()))
+        return objection(
+                        request.topics().stream()
+                                .filter(topic -> image.topics().getTopic(topic.name()) == null)
+                                .flatMap(topic -> topic.assignments().stream())
+                                .flatMap(partition -> partition.brokerIds().stream()),
+                        request.topics().stream().allMatch(topic -> KafkaLayout.isBatch(topic.name())))
                 .map(why -> {
                     CreateTopicsResponseData refusal = new CreateTopicsResponseData();
                     request.topics()
@@ -44,10 +47,13 @@ record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
     }
 
     Optional<List<CreatePartitionsTopicResult>> refusal(List<CreatePartitionsTopic> growing) {
-        return objection(growing.stream()
-                        .filter(topic -> topic.assignments() != null && topic.count() > partitions(topic.name()))
-                        .flatMap(topic -> topic.assignments().stream())
-                        .flatMap(partition -> partition.brokerIds().stream()))
+        return objection(
+                        growing.stream()
+                                .filter(topic ->
+                                        topic.assignments() != null && topic.count() > partitions(topic.name()))
+                                .flatMap(topic -> topic.assignments().stream())
+                                .flatMap(partition -> partition.brokerIds().stream()),
+                        growing.stream().allMatch(topic -> KafkaLayout.isBatch(topic.name())))
                 .map(why -> growing.stream()
                         .map(topic -> new CreatePartitionsTopicResult()
                                 .setName(topic.name())
@@ -61,7 +67,7 @@ record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
         return topic == null ? 0 : topic.partitions().size();
     }
 
-    Optional<String> objection(Stream<Integer> brokersOfNewCopies) {
+    Optional<String> objection(Stream<Integer> brokersOfNewCopies, boolean forPush) {
         Multiset<Integer> added = HashMultiset.create(brokersOfNewCopies.toList());
         Multiset<Integer> all = HashMultiset.create(added);
         image.topics().topicsById().values().stream()
@@ -69,10 +75,12 @@ record CopyLimits(MetadataImage image, Map<NodeConfig, Integer> most) {
                 .forEach(state -> all.addAll(Ints.asList(state.replicas)));
         for (var limit : most.entrySet()) {
             int id = KafkaLayout.brokerId(limit.getKey());
-            if (added.contains(id) && all.count(id) > limit.getValue()) {
+            int allowed = limit.getValue().getMostCopies()
+                    + (forPush ? limit.getValue().getCopiesForPushes() : 0);
+            if (added.contains(id) && all.count(id) > allowed) {
                 return Optional.of(
                         KafkaLayout.TOO_MANY_PARTITIONS + limit.getKey().name() + " would have "
-                                + all.count(id) + ", and can keep the files of " + limit.getValue()
+                                + all.count(id) + ", and can keep the files of " + allowed
                                 + " open. Raise its `ulimit -n` and vm.max_map_count, add log nodes, or use fewer partitions");
             }
         }

@@ -70,7 +70,7 @@ final class MoveRules {
                         .forEach(added::add));
             }
         }
-        return added.isEmpty() ? Optional.empty() : limits.objection(added.stream());
+        return added.isEmpty() ? Optional.empty() : limits.objection(added.stream(), false);
     }
 
     private static List<Integer> settled(PartitionRegistration state) {

@@ -36,6 +36,9 @@ public interface Supervised {
     /** How many copies it can keep open, beside the older segments that it holds. */
     int mostCopies();
 
+    /** How many more it takes of pushes' logs. */
+    int copiesForPushes();
+
     /** Whether it can open only a few more. */
     boolean isShortOfSegments();
 }

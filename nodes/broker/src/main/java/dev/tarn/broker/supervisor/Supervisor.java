@@ -70,7 +70,7 @@ public final class Supervisor implements AutoCloseable {
     private final Bench bench = new Bench();
     private Stalls stalls = new Stalls(nowMs());
     private long stallsJudgedMs = nowMs();
-    private final Map<NodeConfig, Integer> mostCopies = new HashMap<>();
+    private final Map<NodeConfig, LogVitals> mostCopies = new HashMap<>();
     private CompletableFuture<?> election = CompletableFuture.completedFuture(null);
     private long rebalancedMs = nowMs();
     private int resignedEpoch = -1;
@@ -194,7 +194,7 @@ public final class Supervisor implements AutoCloseable {
         voter.bench(benched);
         heard.forEach((node, said) -> {
             if (said.hasMostCopies()) {
-                mostCopies.put(node, said.getMostCopies());
+                mostCopies.put(node, said);
             }
         });
         voter.limit(new CopyLimits(image, Map.copyOf(mostCopies)));

@@ -64,6 +64,7 @@ final class Vitals {
         inSyncMs = behind == 0 ? nowMs : inSyncMs;
         LogVitals.Builder vitals = LogVitals.newBuilder();
         kafka.map(Supervised::mostCopies).ifPresent(vitals::setMostCopies);
+        kafka.map(Supervised::copiesForPushes).ifPresent(vitals::setCopiesForPushes);
         kafka.map(Supervised::isShortOfSegments).ifPresent(vitals::setShortOfSegments);
         return vitals.setBytesPerSecond(bytesPerSecond)
                 .setStalledMs(stalledMs(kafka.map(Supervised::leads).orElse(Map.of()), nowMs))
