@@ -61,6 +61,10 @@ final class Commands {
         return switch (command.getActionCase()) {
             case CREATE_DATASET -> prepared(() -> create(command));
             case BEGIN_PUSH -> prepared(() -> beginPush(command));
+            case SEAL_PUSH ->
+                command.getSealPush().getMinPositionCount() == 0
+                        ? append(command)
+                        : prepared(() -> checkPositions(command));
             case ACCEPT_LOSS -> acceptLoss(command);
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
@@ -244,6 +248,11 @@ final class Commands {
                                             .build());
                         },
                         loop);
+    }
+
+    private CompletableFuture<Command> checkPositions(Command seal) {
+        return cuts.requireReached(dataset(seal), seal.getSealPush().getMinPositionList())
+                .thenApply(_ -> seal);
     }
 
     private Dataset dataset(Command command) {

@@ -3,6 +3,7 @@ package dev.tarn.controller;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tarn.log.ClockReading;
+import dev.tarn.log.StreamMarks;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
@@ -82,6 +83,31 @@ final class Cuts {
         CompletableFuture<BeginPush> resolved = surveyAndResolve(dataset, begin);
         resolving.add(dataset.getId());
         return resolved.whenCompleteAsync((_, _) -> resolving.remove(dataset.getId()), loop);
+    }
+
+    /**
+     * Fails unless the stream has reached these positions. No replica would ever serve a push that is sealed with later ones, and
+     * the log would take the stream for cut short.
+     */
+    CompletableFuture<Void> requireReached(Dataset dataset, List<Long> positions) {
+        Topic stream = Topic.stream(dataset.getId());
+        int partitions = Math.min(positions.size(), dataset.getSpec().getPartitions());
+        return world.admin()
+                .knownEnds(stream, partitions)
+                .thenCompose(ends -> StreamMarks.all(IntStream.range(0, partitions)
+                        .filter(i -> positions.get(i) > Math.max(ends.get(i), States.reached(dataset, i)))
+                        // A deposed broker may have answered too low.
+                        .mapToObj(i -> world.log()
+                                .append(stream, i, StreamMarks.heartbeat(dataset))
+                                .thenApply(end -> positions.get(i) <= end))
+                        .toList()))
+                .thenAccept(reached -> {
+                    if (reached.contains(false)) {
+                        throw new TarnException(
+                                ErrorCode.INVALID,
+                                "The push is sealed with a position that the stream has not reached");
+                    }
+                });
     }
 
     private CompletableFuture<BeginPush> surveyAndResolve(Dataset dataset, BeginPush begin) {

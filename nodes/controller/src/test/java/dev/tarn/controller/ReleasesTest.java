@@ -61,8 +61,10 @@ class ReleasesTest {
                         .setPushId(id)
                         .setTimeMs(cluster.wallMs())
                         .setCheckpointOf(current().getNumber())));
-        SealPush.Builder seal =
-                SealPush.newBuilder().setPushId(id).setConfirmed(true).addMinPosition(100);
+        SealPush.Builder seal = SealPush.newBuilder()
+                .setPushId(id)
+                .setConfirmed(true)
+                .addAllMinPosition(pushed(id).getCutList());
         seal.getManifestBuilder().addPartitions(PartitionManifest.getDefaultInstance());
         run(command().setSealPush(seal));
         until(() -> current().getPushId() == id);
@@ -102,6 +104,18 @@ class ReleasesTest {
 
     private static String name(Version version) {
         return version.getNumber() + "=" + version.getPushId();
+    }
+
+    @Test
+    void aPushCantBeSealedWithAPositionThatTheStreamHasNotReached() {
+        create(DatasetSpec.newBuilder());
+        begin(101);
+        long end = cluster.join(cluster.admin.append(Topic.stream(FakeCluster.DATASET_ID), 0, new byte[1])) + 1;
+        SealPush.Builder seal = SealPush.newBuilder().setPushId(101).addMinPosition(end + 1);
+        seal.getManifestBuilder().addPartitions(PartitionManifest.newBuilder().setKeys(1));
+        assertThatThrownBy(() -> run(command().setSealPush(seal))).hasMessageContaining("has not reached");
+        run(command().setSealPush(seal.setMinPosition(0, end)));
+        until(() -> current().getPushId() == 101);
     }
 
     @Test
