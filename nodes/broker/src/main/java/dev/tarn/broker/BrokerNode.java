@@ -48,6 +48,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,7 +129,7 @@ public final class BrokerNode implements RunningNode {
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
-                new LostOffsets(layout, state),
+                new LostOffsets(layout, state, transport.loop()::nowMs, this::isProvenToLead),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),
                 asked -> Testimony.gather(
@@ -330,6 +331,15 @@ public final class BrokerNode implements RunningNode {
                                         .filter(log -> !parts.fence().holds(LossFence.End.of(log)))
                                         .map(UnifiedLog::logEndOffset))))
                 .orElse(ProvenEnds.getDefaultInstance());
+    }
+
+    private boolean isProvenToLead(TopicPartition partition, long afterMs) {
+        return serving()
+                .flatMap(kafka -> kafka.placement()
+                        .filter(known -> known.leads(partition))
+                        .flatMap(known -> proofs.currentAsOfMs(known.image().offset() + 1, kafka.voters())))
+                .filter(asOfMs -> asOfMs > afterMs)
+                .isPresent();
     }
 
     private Nothing override() {

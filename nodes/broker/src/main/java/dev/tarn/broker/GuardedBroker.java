@@ -19,6 +19,7 @@ import kafka.server.SharedServer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.server.util.Scheduler;
@@ -46,7 +47,7 @@ final class GuardedBroker extends BrokerServer {
         Confirmations confirmations();
 
         /** Why a leader may not append these records, if there is a reason. */
-        Optional<String> checkAppend(UnifiedLog log, MemoryRecords records);
+        Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records);
 
         /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
         Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);

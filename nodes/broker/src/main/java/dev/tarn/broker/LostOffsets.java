@@ -9,11 +9,16 @@ import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.States;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 
@@ -24,25 +29,49 @@ import org.apache.kafka.common.record.internal.Record;
 final class LostOffsets {
     private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
+    private final LongSupplier monotonicMs;
+    private final Leadership leadership;
+    private final Map<TopicPartition, Shortfall> shortfalls = new ConcurrentHashMap<>();
 
     private volatile Index index = new Index(ClusterState.getDefaultInstance(), Map.of());
 
     /** Every append looks its dataset up. */
     private record Index(ClusterState state, Map<Long, Dataset> byId) {}
 
-    LostOffsets(KafkaLayout layout, Supplier<ClusterState> state) {
+    /** When, by the monotonic clock, the partition was first found to end below this cut. */
+    private record Shortfall(long cut, long sinceMs) {}
+
+    interface Leadership {
+        /** Whether metadata that was current after that time has this node lead the partition. */
+        boolean isProvenAfter(TopicPartition partition, long monotonicMs);
+    }
+
+    LostOffsets(KafkaLayout layout, Supplier<ClusterState> state, LongSupplier monotonicMs, Leadership leadership) {
         this.layout = layout;
         this.state = state;
+        this.monotonicMs = monotonicMs;
+        this.leadership = leadership;
     }
 
     /** Why the records may not be appended at that end of the partition, if there is a reason. */
-    Optional<String> objection(TopicPartition partition, long end, MemoryRecords records) {
+    Optional<ApiException> objection(TopicPartition partition, long end, MemoryRecords records) {
         return layout.parse(partition.topic())
-                .filter(topic -> topic.kind() == Topic.Kind.STREAM
-                        && end < reached(topic, partition)
-                        && !areAll(records, StreamRecord::hasHeartbeat))
-                .map(_ -> "The log has lost records of " + partition
-                        + ", and takes no writes in their place. See `tarn status`");
+                .filter(topic -> topic.kind() == Topic.Kind.STREAM)
+                .map(topic -> reached(topic, partition))
+                .filter(cut -> end < cut && !areAll(records, StreamRecord::hasHeartbeat))
+                .map(cut -> refusal(partition, cut));
+    }
+
+    /** A leader that was deposed without knowing it ends below later cuts too, and its writers should try the new one. */
+    private ApiException refusal(TopicPartition partition, long cut) {
+        Shortfall found = shortfalls.merge(
+                partition,
+                new Shortfall(cut, monotonicMs.getAsLong()),
+                (earlier, now) -> earlier.cut() == now.cut() ? earlier : now);
+        return leadership.isProvenAfter(partition, found.sinceMs())
+                ? new PolicyViolationException("The log has lost records of " + partition
+                        + ", and takes no writes in their place. See `tarn status`")
+                : new NotLeaderOrFollowerException("This copy of " + partition + " ends below a cut");
     }
 
     private long reached(Topic topic, TopicPartition partition) {

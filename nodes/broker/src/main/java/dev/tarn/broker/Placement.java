@@ -59,6 +59,10 @@ record Placement(MetadataImage image, int brokerId) {
         return copy.holders().anyMatch(holder -> holder == brokerId);
     }
 
+    boolean leads(TopicPartition partition) {
+        return copy(partition).filter(copy -> copy.state().leader == brokerId).isPresent();
+    }
+
     boolean isInSync(Copy copy) {
         return Ints.contains(copy.state().isr, brokerId);
     }

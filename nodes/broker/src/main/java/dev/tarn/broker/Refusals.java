@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -71,12 +73,13 @@ final class Refusals implements GuardedBroker.Rules {
     }
 
     @Override
-    public Optional<String> checkAppend(UnifiedLog log, MemoryRecords records) {
+    public Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records) {
         TopicPartition partition = log.topicPartition();
         return LogAuthorizer.objection(partition, records)
                 .or(() -> node.fence().objection(LossFence.End.of(log), records))
+                .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
-                .or(() -> takeRoom(partition, records.sizeInBytes(), true));
+                .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
     }
 
     @Override

@@ -21,8 +21,8 @@ import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -183,10 +183,10 @@ final class SyncedReplication extends ReplicaManager {
         return CollectionConverters.asScala(results);
     }
 
-    private static LogAppendResult refusal(String why) {
+    private static LogAppendResult refusal(ApiException why) {
         return new LogAppendResult(
                 LogAppendResult.LogAppendSummary.fromAppendInfo(LogAppendInfo.UNKNOWN_LOG_APPEND_INFO),
-                Optional.of(new PolicyViolationException(why)),
+                Optional.of(why),
                 true);
     }
 

@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -34,7 +37,10 @@ class LostOffsetsTest {
 
     private final KafkaLayout layout = new KafkaLayout(LogNodes.cluster(Path.of("unused"), 12000, 3));
     private final TopicPartition stream = new TopicPartition(layout.name(Topic.stream(1)), 0);
-    private final LostOffsets lost = new LostOffsets(layout, () -> CUT_AT_TEN);
+    private long nowMs = 100;
+    private long provenMs = 100;
+    private final LostOffsets lost =
+            new LostOffsets(layout, () -> CUT_AT_TEN, () -> nowMs, (_, afterMs) -> provenMs > afterMs);
 
     @Test
     void onlyHeartbeatsGoBelowACut() {
@@ -43,7 +49,16 @@ class LostOffsetsTest {
         assertThat(objection(10, WRITE)).isEmpty();
     }
 
-    private Optional<String> objection(long end, StreamRecord record) {
+    @Test
+    void aLeaderThatMayHaveBeenDeposedHasTheWriteTriedAgain() {
+        assertThat(objection(9, WRITE)).containsInstanceOf(RetriableException.class);
+        nowMs = 500;
+        assertThat(objection(9, WRITE)).containsInstanceOf(RetriableException.class);
+        provenMs = 400;
+        assertThat(objection(9, WRITE)).containsInstanceOf(PolicyViolationException.class);
+    }
+
+    private Optional<ApiException> objection(long end, StreamRecord record) {
         return lost.objection(
                 stream, end, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(record.toByteArray())));
     }
