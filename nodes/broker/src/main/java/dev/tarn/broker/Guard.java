@@ -200,7 +200,7 @@ final class Guard {
                         BinaryOperator.maxBy(LogNotes.ORDER));
     }
 
-    private Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
+    Optional<String> askServers(List<String> absent, Map<NodeConfig, DiskReport> judged) {
         Testimony testimony = node.servers();
         Map<String, Long> ends = new HashMap<>(node.copies().ends());
         Map<NodeConfig, DiskReport> reports = atHand(judged, node.peers().askForEnds());
@@ -219,7 +219,8 @@ final class Guard {
     }
 
     /** A node that has come back since the verdict may know that this disk is old, so its records must not vouch for it. */
-    static Map<NodeConfig, DiskReport> atHand(Map<NodeConfig, DiskReport> judged, Map<NodeConfig, DiskReport> now) {
+    private static Map<NodeConfig, DiskReport> atHand(
+            Map<NodeConfig, DiskReport> judged, Map<NodeConfig, DiskReport> now) {
         return Maps.filterKeys(now, Maps.filterValues(judged, Judge::remembers)::containsKey);
     }
 
