@@ -140,8 +140,9 @@ class LostRecordsTest {
         assertAllFollowTheLog();
     }
 
+    /** Only Tarn's log nodes hold a stream back after a loss. This log goes on as an existing Kafka does. */
     @Test
-    @KnownBug(value = "O4", failsWith = "an answer without the lost write")
+    @KnownBug(value = "O5", failsWith = "an answer without the lost write")
     void aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh() {
         TestServer w = rig.server("w");
         w.stop();
@@ -156,6 +157,40 @@ class LostRecordsTest {
         assertThat(reply.outcomes()[0] == Outcome.ABSENT && reply.lagMs() < 10_000)
                 .as("an answer without the lost write")
                 .isFalse();
+    }
+
+    @Test
+    void aStoreFromBeforeAnAcceptedLossServesNoSessionUntilItHasMatchedTheLog() {
+        TestServer w = rig.server("w");
+        long position = writeAnewWithout(w);
+        long knownOffset = w.report().getControlOffset();
+        w.cutOff = false;
+        rig.loop.runUntil(10_000, () -> w.report().getControlOffset() > knownOffset);
+        rig.loop.runFor(100);
+        assertThat(rig.await(w.read(0, KEPT, position, 0)).outcomes()[0]).isEqualTo(Outcome.NOT_SERVING);
+        assertThat(w.text(0, KEPT)).as("without a session").isEqualTo("kept");
+    }
+
+    @Test
+    @KnownBug(value = "W56", failsWith = "the session's write is missed")
+    void aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession() {
+        TestServer w = rig.server("w");
+        long position = writeAnewWithout(w);
+        assertThat(rig.await(w.read(0, KEPT, position, 0)).outcomes()[0])
+                .as("the session's write is missed")
+                .isIn(Outcome.NOT_SERVING, Outcome.BEHIND);
+    }
+
+    /** The log loses two writes that the server has, and gives another their first offset. Returns the position after it. */
+    private long writeAnewWithout(TestServer away) {
+        long offset = rig.put(LOST, "lost");
+        rig.put(LOST, "lost");
+        rig.loop.runFor(3_000);
+        away.cutOff = true;
+        away.setLogAway(true);
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        return rig.put(KEPT, "new") + 1;
     }
 
     @Test

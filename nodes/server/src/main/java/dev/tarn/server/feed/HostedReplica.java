@@ -139,6 +139,7 @@ final class HostedReplica {
                     halt(Halt.logLost(
                             latest.getLossesAccepted(), latest.getLogFault().getMessage()));
                 }
+                stream.view.setPredatesLoss(predatesLoss());
                 bases.update(latest);
                 stream.trim(this);
             }

@@ -55,6 +55,7 @@ final class StreamPuller {
         enter(new Choosing());
         ask(new LossCheck(replica).run(), matches -> {
             if (matches) {
+                replica.view().setPredatesLoss(replica.predatesLoss());
                 review(new SourceRule(replica));
             } else {
                 replica.halt(Halt.logLost(replica, "it no longer has this replica's last one"));

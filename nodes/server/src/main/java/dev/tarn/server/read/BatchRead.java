@@ -126,6 +126,9 @@ final class BatchRead {
         if (held == null) {
             return refused(partitions.refusal());
         }
+        if (request.minPosition(key) > 0 && held.replica().predatesLoss()) {
+            return refused(Outcome.NOT_SERVING);
+        }
         long needed = Math.max(held.version().minPosition(), request.minPosition(key));
         if (held.state().position() < needed) {
             return refuseAsBehind(held, needed);

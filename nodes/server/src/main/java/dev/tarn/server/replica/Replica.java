@@ -17,6 +17,7 @@ public final class Replica {
     private volatile HeldVersion[] versions = {};
     private volatile boolean caughtUp;
     private volatile boolean stopped;
+    private volatile boolean predatesLoss;
     private volatile long rationedMs = Freshness.NEVER;
     private volatile Shown shown = Shown.NOTHING;
 
@@ -111,6 +112,15 @@ public final class Replica {
 
     public boolean stopped() {
         return stopped;
+    }
+
+    /** Whether it may hold records that have been given up, so that its position says nothing of a session's. */
+    public boolean predatesLoss() {
+        return predatesLoss;
+    }
+
+    public void setPredatesLoss(boolean predates) {
+        predatesLoss = predates;
     }
 
     /** When its source last held it back for want of budget. */
