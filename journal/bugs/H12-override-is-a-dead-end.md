@@ -16,6 +16,10 @@ A controller also stops if the log gives its record an offset that it has read b
 **Options.** Appending a plain snapshot and trimming to it needs no new record, but two controllers could then leave readers
 with different states. A restarted controller would also have taken the padded log for a whole one, so padding marks the state.
 
+**Servers that weren't asked.** A controller asked only the first 16 servers of each region in its own cluster file. A change that only another had read was given up
+though that server was up. It now also asks those of its own state, and of the furthest state that it finds, until that names no more
+(`ResumptionTest.aServerThatWasAddedLaterMayHoldTheOnlyCopyOfAChange`, which failed before). Before a log is founded there is no state to name them.
+
 **Cost.** About 4,100 records. A change that only an unreachable node had read is given up.
 
 **Test.** `ResumptionTest`, and `WitnessIT.theLostWritesCanBeExportedAndThenWritesGoOn`. `override_is_a_dead_end.py` no longer shows it.

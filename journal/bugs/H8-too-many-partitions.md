@@ -14,7 +14,9 @@ an eighth for growth. At the limit a node neither takes nor fetches a record tha
 Shortly before that it shows as nearly full, and the supervisor has other copies lead.
 Counting the spare segments as bytes of disk would have refused writes that fit in the open ones.
 
-**Left.** Past seven eighths a checkpoint is refused like any push, so the stream isn't trimmed until the limit is raised or a log node is added. A log that is already past the limit needs a higher one to start.
+At first a checkpoint too was refused past seven eighths, though only a new version lets a stream be trimmed. Pushes' logs may now take all but a thirty-second.
+
+**Left.** A dataset with more partitions than that leaves needs a higher limit or another log node for its next push. A log that is already past the limit needs a higher one to start.
 
 **Cost.** A node holds an eighth fewer partitions.
 

@@ -1,22 +1,30 @@
-# O4: after a loss, a replica may answer without the lost records
+# O4: after a loss, a replica answered without the lost records
 
 **Found by** a reviewer, a model, in the manual's own list of what isn't promised.
 
-**How it shows.** The log loses records, and goes on by an override. To a replica that never had them it looks whole, so that
-replica answers with a small lag until it hears that another has halted.
+**How it showed.** All log disks were restored from a snapshot while the only server that had read a later write was down. After
+`log override` the other servers gave 39 answers without that write, with lags of about a second.
 
-**Servers alone can't fix it.** While every replica that had the records is down, the replica sees what it sees after any change of
-the log's leader: a later epoch, and silent peers. It must serve then, as a region may be lost. Waiting for all peers at each new
-epoch would stop every partition when one is.
+**Cause.** To a replica that never had the records the log looks whole. It sees what it sees after any change of the log's leader: a later
+epoch, and silent peers. So servers alone can't fix it.
 
-**What would.** Only the override knows that something may be missing. It would have to put each streamed dataset in doubt until
-all of its replicas had checked the log, or an operator had accepted its loss. In doubt a replica's lag would grow, one that is
-new would not serve, and none would be moved. The log nodes would have to enforce that, since the control log may be down with
-them, and `trust-this-disk` tells no controller. An override is mostly needed when a region is gone for good, so every dataset
-would then wait for its own `accept-loss`. **That was not built.**
+**Fix.** The log nodes stop vouching (`LossFence`). After a possible loss a stream's partition takes no record, heartbeats included, and proves no end.
+A running replica's lag then grows from before the loss, and one that starts doesn't serve. A partition goes on once all its replicas have answered
+and none has more than the log, or at `accept-loss`, whose first heartbeat is marked and let in.
 
-The answers in question are those that all replicas give once the loss is accepted, and the operator has confirmed giving up
-saved writes by then.
+A loss is possible after an override, or when a server or controller has read more than any copy has (`LossWatch`). The control log grows every second, so that
+also dates disks that were all rolled back together. The nodes share only the time of it, and keep that in their stamps. A record with a later time shows any
+node that the partition was released.
 
-**Test.** `LostRecordsTest.aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh` is expected to fail. A fix will have to tell
-its log of the override.
+**Options.** A mark in the control state would come too late, as the control log may be down with the streams, and `trust-this-disk` tells no controller.
+Servers that froze their own lag would each learn of the doubt a moment after the log went on.
+
+**What has no fix.** If the log's disks in all regions are rolled back while every server and controller that saw more is down, all that is at hand is as after a
+plain restart. The streams are held only from when one of those returns. An existing Kafka holds nothing back ([O5](O5-existing-kafka.md)).
+
+**Cost.** After an override, writes wait a second or two if all servers are up. With a region gone, each streamed dataset waits for its own `accept-loss`,
+though it may have lost nothing. A starting log node asks the other log nodes once more, and every server and controller until it has answered. The stamp, three
+reports and the heartbeat have new fields.
+
+**Test.** `LossFenceTest`, which fails with the fence switched off, and `WitnessIT.aReplicaThatNeverHadTheLostWritesDoesNotAnswerWithoutThem`. In the run above
+no such answer is given now, and no write is acknowledged before `accept-loss`.

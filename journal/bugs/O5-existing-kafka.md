@@ -26,3 +26,8 @@ been up then, and the servers' clocks would need a vote of their own.
 truncate on its word. That happens between brokers, before any of Tarn's processes is asked, and no setting or call of Kafka's can forbid it. Tarn would have to
 keep each write a second time, on disks of its own in two regions, which is what its log nodes are. What it can do it does: it sets and restores the topics' settings, and a
 replica that has applied a lost record halts and keeps it for an export.
+
+Nor can Tarn always notice such a loss, and refuse. If no replica had read the records, the brokers hold just what they would had the write timed out at a leader
+that then failed, and only the writer knows better. If those that had are down, the others see an ordinary change of leader with some peers silent. To refuse then
+would stop all reads whenever a region is lost. Tarn's own log nodes know when a disk is in doubt ([O4](O4-answers-without-lost-records.md)), and stock brokers don't.
+`LostRecordsTest.aReplicaThatNeverHadTheLostWriteDoesNotCallItselfFresh` is expected to fail.

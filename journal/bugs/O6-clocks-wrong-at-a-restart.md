@@ -12,13 +12,18 @@ when those were put right later, only the times from then on were held in doubt,
 wall clocks differ from it, the log goes on from that time in doubt, just as if it had never stopped. A correction puts every time in doubt since the log last took
 its time from the wall clocks, so no cut by time falls there afterwards.
 
-**What has no fix.** After all machines have restarted, a majority of clocks that are two hours ahead looks just like an outage of two hours, in which values must
-expire. Taking every such outage for doubt would keep expired values readable after each one. A third region's clock that disagrees is no evidence either, since one
-wrong clock must not matter. Nor can anything show clocks that stay wrong alike for good.
+If no log node has kept the time, the servers are asked. One that expires values keeps the time that was last confirmed on its own monotonic clock. A kept time
+is never taken below what the log had reached, as it was from a machine that had been frozen.
+
+**What has no fix.** Once the log's machines and those servers have all restarted, nothing has measured the outage. Most clocks two hours ahead then give every node
+the same disks and readings as an outage of two hours, after which values must be gone. One of the two cases must go wrong. Holding expiry back after each such
+restart would serve values past their time by the length of every real outage, for a whole time to live, to guard against a rarer fault. A third region's clock that disagrees is no
+evidence either, since one wrong clock must not matter. Nor can anything show clocks that stay wrong alike for good.
 
 **Cost.** After a correction, pushes as of any earlier time since that start are refused. A virtual machine that was frozen while the whole log was down starts
-behind, and is in doubt for 5 minutes. `clock.gz` has four new fields.
+behind, and is in doubt for 5 minutes. `clock.gz` has four new fields, and a server's report one. A start after all the log's machines have restarted waits up to 2 s for a silent server.
 
 **Test.** `TimekeepingTest.oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks` and
 `aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks` fail without the fix. On real nodes the same restart now keeps all 30 values,
-and each log node shows `time in doubt`. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail.
+and each log node shows `time in doubt`. `aServerThatStaysUpKeepsTheTimeThroughARestartOfAllTheLogsMachines` and
+`aMachineThatWasFrozenDoesNotTakeTheTimeBack` fail without their parts. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail.

@@ -9,8 +9,10 @@
 **Fix.** The leader itself takes only heartbeats below the highest cut in the control state (`LostOffsets`), whoever sends them. The client keeps its check
 for an existing Kafka.
 
-**Left.** A sealed push's position counts as its pusher gave it, so a writer can hold its own dataset's writes until that push is aborted. That was found by reading.
+A sealed push's position counted as its pusher gave it, so a writer could hold its own dataset's writes. A controller now refuses a position that the
+stream has not reached. It appends a heartbeat only where the brokers' answer is too low. The rule also misled a deposed leader ([H73](H73-deposed-leader-claims-a-loss.md)).
 
-**Cost.** One lookup for each batch, which was not timed. A leader that was deposed without knowing it may refuse a write at once that would have timed out.
+**Cost.** One lookup for each batch, and one question to the log for each seal with positions. Neither was timed.
 
-**Test.** `LostOffsetsTest.onlyHeartbeatsGoBelowACut`, which fails without the rule. The tester's script lost none of the writes in two runs.
+**Test.** `LostOffsetsTest.onlyHeartbeatsGoBelowACut`, and `ReleasesTest.aPushCantBeSealedWithAPositionThatTheStreamHasNotReached`, which fail without their rules.
+The tester's script lost none of the writes in two runs.

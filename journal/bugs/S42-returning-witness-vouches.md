@@ -12,4 +12,4 @@ Its records met the servers' objection, and nobody looked at the later tick that
 
 **Cost.** None.
 
-**Test.** `GuardTest` has the rule alone. No test forces the race on real nodes.
+**Test.** `GuardTest` has a node answer only the second round, and fails without the fix. No test forces the race on real nodes.

@@ -6,15 +6,16 @@
 
 **Cause.** Such a write took an offset of the lost history. A halted replica was past that offset, and so took the write for applied.
 
-**Fix.** A log node that starts as a holder, or is overridden, asks the servers how far they have read. Below that it takes only heartbeats (`LostOffsets`).
-It asks again every 2 s while any is ahead, so a server that goes away blocks nothing for good. A round in which none answers changes nothing.
+**Fix.** The log holds a stream back after a possible loss, until all its replicas have answered ([O4](O4-answers-without-lost-records.md)). `accept-loss` pads it
+past the halted ones. A replica that was away then may still be further, so it serves no session from when it hears of the acceptance until it has matched the log.
 
-**Wrong guess.** At first it asked only after an override, and the script still showed the bug. Disks that are all rolled back together agree with each other,
-so the log had gone on with no override.
+**Wrong guesses.** At first the log nodes asked the servers only after an override. But disks that are all rolled back together agree with each other, and need none.
+They then refused writes below the furthest replica that answered. That missed a server that was down, and ended when one fell silent.
 
-**Left.** A server that is down when the log starts isn't heard. An existing Kafka asks nobody.
+**Left.** A server that has the lost records, and has heard neither of the acceptance nor from the log, still takes a later session's position for one of its own history.
+No padding can pass a position that nobody knows. Sessions would have to carry the count of losses with each position, in tokens, requests and caches. That was not built.
 
-**Cost.** A holder's start waits up to 2 s for a silent server. A node that has fallen out of sync, as in a rolling restart, doesn't ask.
+**Cost.** That of O4. After an acceptance, sessions' reads are retried for the moment that each replica takes to check.
 
-**Test.** `LostOffsetsTest.noWriteGoesBelowAReplicaWhileThatStaysAhead`, which fails without the rule. In the tester's script no write is now acknowledged before
-the halt, which it reports as a race that it missed.
+**Test.** `LossFenceTest`, and `LostRecordsTest.aStoreFromBeforeAnAcceptedLossServesNoSessionUntilItHasMatchedTheLog`, which failed before the fix.
+`aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession` is expected to fail.
