@@ -22,7 +22,7 @@ been up then, and the servers' clocks would need a vote of their own.
 
 ## Saved (no fix)
 
-`OldDiskIT.withoutTheGuardTheyLoseSavedRecords` shows stock brokers lose saved records once one returns on an old disk. It leads or votes, and the others
+`OldDiskIT.anExistingKafkaLosesNothingEither`, an expected failure, shows stock brokers lose saved records once one returns on an old disk. It leads or votes, and the others
 truncate on its word. That happens between brokers, before any of Tarn's processes is asked, and no setting or call of Kafka's can forbid it. Tarn would have to
 keep each write a second time, on disks of its own in two regions, which is what its log nodes are. What it can do it does: it sets and restores the topics' settings, and a
 replica that has applied a lost record halts and keeps it for an export.

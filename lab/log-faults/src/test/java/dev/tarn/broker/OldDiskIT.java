@@ -2,6 +2,7 @@ package dev.tarn.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,15 +21,16 @@ class OldDiskIT extends ThreeNodes {
         assertNothingLost(0);
     }
 
-    /** The same faults, to show that they do harm and that the check sees it. */
+    /** The same faults on stock brokers. Its failure also shows that they do harm, and that the check sees it. */
     @Test
-    void withoutTheGuardTheyLoseSavedRecords() throws Exception {
+    @KnownBug(value = "O5", failsWith = "the saved records that stock brokers lost")
+    void anExistingKafkaLosesNothingEither() throws Exception {
         leaveNodeOneWithTheOnlyWholeDisk();
         cluster.start(false, 0, 2);
         writer.awaitProgress();
-        long lost = writer.lostAsSeenFrom("east");
-        System.out.println("Without the guard, " + lost + " of " + writer.savedCount() + " saved records were lost");
-        assertThat(lost).isPositive();
+        assertThat(writer.lostAsSeenFrom("east"))
+                .as("the saved records that stock brokers lost, of %d", writer.savedCount())
+                .isZero();
     }
 
     /** Node 2 is gone before node 0 runs again, so it is no witness: the two look like a sound majority. */

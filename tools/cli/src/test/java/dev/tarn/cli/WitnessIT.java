@@ -12,6 +12,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.client.RawDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
+import dev.tarn.known.KnownBug;
 import dev.tarn.local.Layout;
 import dev.tarn.local.LocalNode;
 import dev.tarn.log.KafkaLog;
@@ -237,6 +238,30 @@ class WitnessIT {
         writeMore();
         assertAllReadable("west");
         eventually(() -> cluster.tarn("verify", "saved"));
+    }
+
+    @Test
+    @Order(5)
+    @KnownBug(value = "H13", failsWith = "why two regions with whole log disks save nothing")
+    void theLogGoesOnAfterARegionIsLostAndTheOtherServersAreEmptied() throws IOException {
+        cluster.local().kill(cluster.local().nodes());
+        for (LocalNode server : cluster.local().nodes(node -> node.role() == Role.SERVER)) {
+            MoreFiles.deleteRecursively(dir(server), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        launch(cluster.local().nodes(node -> !node.region().equals("west")));
+
+        // No node has a state for `tarn status`, so the dry run of an override gives the cause.
+        String emptied = "have lost their disks";
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(() -> cluster.run("log", "override").stdout().contains(emptied)
+                        || logs("east").getFirst().isReady());
+        assertThat(logs("east").getFirst().isReady())
+                .as("why two regions with whole log disks save nothing: their servers " + emptied)
+                .isTrue();
+        writeMore();
+        assertAllReadable("central");
     }
 
     /** Leaves east's and west's log nodes running, on disks that look as if central had simply been lost. */
