@@ -21,4 +21,6 @@ would then depend on them.
 goes on in the harmless one loses a saved write in the other. That holds too if only one region's servers are emptied. Such servers once
 counted as witnesses as soon as they had another region's control state, which did lose a write: [S43](S43-emptied-server-as-witness.md).
 
-**Test.** `TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.
+**Test.** `WitnessIT.theLogGoesOnAfterARegionIsLostAndTheOtherServersAreEmptied` is expected to fail. `tarn status` has no state to show
+then, so it reads the cause from the dry run of `tarn log override`.
+`TestimonyTest.emptiedServersAreNoWitnessesAndAreNamedAsSuch`. `emptied_servers_keep_the_log_down.py` was not run again, and should still show the wait.
