@@ -80,6 +80,11 @@ final class BatchNotes {
         return own.saved;
     }
 
+    /** Whether nothing has been tried since the query began, or since a repair took its checkpoint back. */
+    boolean startsAnew() throws IOException {
+        return !own.wrote() && list().headMap(batch).isEmpty();
+    }
+
     /** Null if a release before 0.3.0 began the batch. */
     @Nullable
     String plan() {

@@ -8,11 +8,14 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.IdReplay;
+import dev.tarn.push.write.IdReplay.Sent;
 import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +82,11 @@ final class StreamSink implements Sink {
             write(
                     batch,
                     new StreamRows(
-                            patiently(client -> register(client, batch)), rules, batch.schema(), name, plan == null),
+                            patiently(target, client -> register(client, batch)),
+                            rules,
+                            batch.schema(),
+                            name,
+                            plan == null),
                     notes);
             notes.markSaved();
         } catch (IOException e) {
@@ -106,11 +113,18 @@ final class StreamSink implements Sink {
         KeyPlacement placement = KeyPlacement.of(rows.dataset().getSpec());
         JavaRDD<Row> sorted = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions())
                 .sorted(batch.sparkSession(), entries, placement::partition);
+        if (rules.id() != null
+                && rows.dataset().getTakesIds()
+                && notes.startsAnew()
+                && mayUndoRecentRows(sorted, rows)) {
+            LOG.warn(IdReplay.WARNING);
+            sleep(IdReplay.WAIT.toMillis());
+        }
         Map<Integer, byte[]> unfinished = new HashMap<>();
         IntStream.range(0, sorted.getNumPartitions()).forEach(task -> unfinished.put(task, new byte[0]));
         while (!unfinished.isEmpty()) {
             Attempt attempt = Attempt.startingAt(patiently(
-                    client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli()));
+                    target, client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli()));
             Attempt forgotten = attempt.forgotten(notes.add(attempt)).orElse(null);
             List<StreamTask.Unfinished> left = Arrays.stream(sorted.mapPartitions(
                                     new StreamTask(target, rows, attempt, forgotten, confirmed, Map.copyOf(unfinished)))
@@ -122,27 +136,39 @@ final class StreamSink implements Sink {
             unfinished.clear();
             left.forEach(task -> unfinished.put(task.task(), task.resumeAt()));
             if (!left.isEmpty()) {
-                pause(left.get(0).cause());
+                pause(target, left.get(0).cause());
             }
         }
     }
 
+    /** Where the log can't be read, waiting would make additions count twice that may well be repeats. */
+    private boolean mayUndoRecentRows(JavaRDD<Row> sorted, StreamRows rows) {
+        Sent sent = Collections.max(
+                sorted.mapPartitions(new ReplayTask(target, rows)).collect());
+        return (sent == Sent.LONG_AGO || sent == Sent.UNKNOWN || (sent == Sent.UNREADABLE && !rules.merges()))
+                && patiently(target, client -> new IdReplay(client, rows.dataset()).remembersAny());
+    }
+
     /** Waits while the cluster is away, as nothing can be written then. */
-    private <T> T patiently(Function<TarnClient, T> call) {
+    static <T> T patiently(Target target, Function<TarnClient, T> call) {
         while (true) {
             try {
                 return Connection.use(target, connection -> call.apply(connection.client()));
             } catch (TarnException e) {
                 requirePassing(e);
-                pause(String.valueOf(e.getMessage()));
+                pause(target, String.valueOf(e.getMessage()));
             }
         }
     }
 
-    private void pause(String cause) {
+    private static void pause(Target target, String cause) {
         LOG.warn("The batch for {} is not saved yet, and will be tried again: {}", target.dataset(), cause);
+        sleep(RETRY_MS);
+    }
+
+    private static void sleep(long ms) {
         try {
-            Thread.sleep(RETRY_MS);
+            Thread.sleep(ms);
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
             // Spark takes a failure with this cause for the end that it asked for.

@@ -40,6 +40,23 @@ class BatchNotesTest {
     }
 
     @Test
+    void aQueryStartsAnewUntilItsFirstAttemptAndAfterARepair() throws IOException {
+        plan(0, "monday");
+        assertThat(open("query", 0, true).startsAnew()).isTrue();
+        assertThat(open("query", 0, true).startsAnew())
+                .as("restarted while it waited")
+                .isTrue();
+        open("query", 0, true).add(EARLY);
+        assertThat(open("query", 0, true).startsAnew()).isFalse();
+        open("query", 0, true).markSaved();
+        plan(1, "tuesday");
+        assertThat(open("query", 1, true).startsAnew()).isFalse();
+        open("query", 1, true).markSaved();
+        Files.delete(checkpoint.resolve("offsets/1"));
+        assertThat(open("query", 0, true).startsAnew()).isTrue();
+    }
+
+    @Test
     void aDriverThatWasReplacedMakesNoAttempt() throws IOException {
         plan(0, "monday");
         BatchNotes frozen = open("query", 0, true);

@@ -29,7 +29,7 @@ public final class CountedWrites {
     /** Append times can step back where a partition changes its leader. */
     private static final long CLOCK_SLACK_MS = 10_000;
 
-    private record Label(ByteString key, @Nullable String id) {
+    record Label(ByteString key, @Nullable String id) {
         static Label of(Change change) {
             return new Label(ByteString.copyFrom(change.key()), change.id());
         }

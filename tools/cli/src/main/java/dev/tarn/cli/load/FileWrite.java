@@ -12,6 +12,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Streams an input's rows. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
 public final class FileWrite {
@@ -33,10 +35,16 @@ public final class FileWrite {
     }
 
     /** Returns the number of rows, all saved. A failure says which were. */
-    public static long run(TarnClient client, String name, Path path, InputOptions options, WriteRules rules) {
+    public static long run(
+            TarnClient client, String name, Path path, InputOptions options, WriteRules rules, Consumer<String> notes) {
         Dataset dataset = await(client.admin().describe(name));
-        try (WriteSequence sequence = client.raw(name).sequence()) {
-            return run(client, dataset, sequence, path, options, rules);
+        return run(client, dataset, path, options, rules, new ReplayGuard(new IdReplay(client, dataset), notes));
+    }
+
+    static long run(
+            TarnClient client, Dataset dataset, Path path, InputOptions options, WriteRules rules, ReplayGuard guard) {
+        try (WriteSequence sequence = client.raw(dataset.getSpec().getName()).sequence()) {
+            return run(client, dataset, sequence, path, options, rules, guard);
         }
     }
 
@@ -46,19 +54,21 @@ public final class FileWrite {
             WriteSequence sequence,
             Path path,
             InputOptions options,
-            WriteRules rules) {
+            WriteRules rules,
+            ReplayGuard guard) {
         boolean needsInference =
                 PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
         try (InputFiles files = new InputFiles(List.of(path), options).open(!needsInference)) {
             FileWrite write = new FileWrite(new Input(files, dataset), dataset, rules);
             if (files.canBeReadAgain()) {
-                write = write.checked(dataset, rules);
+                write = write.checked(dataset, rules, guard);
                 files.requireUnchanged();
             }
             write.schemas.register(client.admin());
             window = new WriteWindow(sequence, write.schemas);
-            write.input.read(List.of(window.receiver(write.writes)), bytes -> {});
+            RowWrites rows = write.writes;
+            write.input.read(List.of(window.receiver(row -> guard.admit(rows.of(row)))), bytes -> {});
             return window.finish();
         } catch (TarnException e) {
             throw window == null ? WriteWindow.nothingSaved(e) : window.account(e);
@@ -66,19 +76,19 @@ public final class FileWrite {
     }
 
     /** This, or the same with first types for columns that have had only nulls. */
-    private FileWrite checked(Dataset dataset, WriteRules rules) {
+    private FileWrite checked(Dataset dataset, WriteRules rules, ReplayGuard guard) {
         try {
-            check();
+            check(guard);
             return this;
         } catch (TarnException e) {
             FileWrite typed = new FileWrite(input.withNewTypes(false).orElseThrow(() -> e), dataset, rules);
-            typed.check();
+            typed.check(guard);
             return typed;
         }
     }
 
-    private void check() {
-        Receiver<Row> encode = (row, place) -> writes.of(row);
+    private void check(ReplayGuard guard) {
+        Receiver<Row> encode = (row, place) -> guard.check(writes.of(row));
         input.read(Collections.nCopies(Input.threads(), encode), bytes -> {});
     }
 }

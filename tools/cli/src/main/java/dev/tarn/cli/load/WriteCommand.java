@@ -30,7 +30,7 @@ public final class WriteCommand extends Subcommand {
     protected void run() {
         WriteRules rules = checkUsage(writes::rules);
         try (TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, path, csv.options(this::note), rules);
+            long rows = FileWrite.run(client, name, path, csv.options(this::note), rules, this::note);
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
         }
     }

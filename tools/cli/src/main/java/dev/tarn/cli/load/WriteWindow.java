@@ -12,13 +12,13 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.Change;
-import dev.tarn.push.write.RowWrites;
 import dev.tarn.records.Row;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends rows in order, a few batches ahead of the log's answers, and keeps count of what is saved. */
@@ -46,11 +46,11 @@ final class WriteWindow {
         this.schemas = schemas;
     }
 
-    Receiver<Row> receiver(RowWrites rows) {
+    Receiver<Row> receiver(Function<Row, List<Change>> rows) {
         return new Receiver<>() {
             @Override
             public void accept(Row row, Place place) {
-                add(rows.of(row), place);
+                add(rows.apply(row), place);
             }
 
             @Override

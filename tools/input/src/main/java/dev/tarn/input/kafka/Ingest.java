@@ -15,6 +15,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
+import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.WriteRules;
 import java.time.Duration;
 import java.util.List;
@@ -153,13 +154,9 @@ public final class Ingest {
 
     /** Otherwise the old rows would count again, and the recent ones that replaced them be taken for repeats. */
     private static void outwaitIds(BooleanSupplier stop) {
-        Duration wait = Duration.ofMillis(Limits.ID_WINDOW_MS + 2 * TopicFeed.WINDOW_MS);
-        LOG.warn(
-                "The group starts at messages that are too old for --id to tell repeats. Waiting {} s, until the dataset"
-                        + " has forgotten the recent ids too, so that all messages count again and in their order",
-                wait.toSeconds());
+        LOG.warn(IdReplay.WARNING);
         Stopwatch waited = Stopwatch.createStarted();
-        while (!stop.getAsBoolean() && waited.elapsed().compareTo(wait) < 0) {
+        while (!stop.getAsBoolean() && waited.elapsed().compareTo(IdReplay.WAIT) < 0) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
         }
     }

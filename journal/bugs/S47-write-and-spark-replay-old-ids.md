@@ -1,0 +1,26 @@
+# S47: a long replay by tarn write --id or Spark deleted live keys
+
+**Found by** a tester, a model, who read it in the code beside [S35](S35-long-replay-with-ids.md).
+
+**How it showed.** Rows of over 10 minutes ago and recent ones were sent again: from a file, from a pipe, and by a new Spark query.
+On 0.2.0's loaders all three left one key absent and another with an old row, and exited with 0.
+
+**Cause.** As in S35: the old rows counted again, and the recent ones that replaced them were repeats.
+
+**Fix.** The loader looks its first row up in the log, and Spark its first batch. If that was sent too long ago, and the dataset has recent
+ids, it waits until those are forgotten.
+
+**Options.** Replicas can't decide it. An unknown id followed by a known one is such a replay, or else a new event followed by a late
+duplicate, and the two need opposite answers. For the same reason a loader can't leave out rows that a later one replaces. Leaving out
+all that the log has would drop a daily file that uses its ids again.
+
+**What has no fix.** Only the log knows an id after 10 minutes. Without the read right, or after a trim, `tarn write` can't tell such a replay
+from new rows, and waiting on each run would make it useless. Spark starts seldom, so it waits. A rerun that starts in time but is
+much slower than the first run can still count an addition twice.
+
+**Cost.** A pipe with ids, or a file that has a key twice, first reads what the log keeps of one partition. A new query reads all of the
+stream once. Neither was timed. A long replay waits 11 minutes, and its additions count again.
+
+**Test.** `IdReplayIT`, and `BatchNotesTest.aQueryStartsAnewUntilItsFirstAttemptAndAfterARepair`. No test in CI has Spark wait.
+
+**Rerun.** One script ran both releases' loaders on one cluster. With the fix all three end with the last rows.
