@@ -108,7 +108,7 @@ public final class DatasetCodec {
         return new OrderColumn(schemas, name);
     }
 
-    /** Checks a view against the newest schema, and prepares it for the values of one request. */
+    /** Checks a view against the newest schema that has its fields, and prepares it for the values of one request. */
     public ViewFunction view(View view) {
         return view(view, new FloatMath());
     }

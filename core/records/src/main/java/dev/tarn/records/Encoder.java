@@ -6,6 +6,7 @@ import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -144,29 +145,32 @@ final class Encoder {
         List<Schema> branches = union.getTypes();
         boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
         Schema from = branchOf(source, value);
-        Set<String> unknown = Set.of();
         int index;
         if (isNull || !Types.nonNull(union).isUnion()) {
             index = Branches.first(branches, branch -> isNull == (branch.getType() == Schema.Type.NULL));
         } else if (from != null) {
             index = Conversion.branch(source == null ? from : source, from, union);
         } else {
-            unknown = new HashSet<>();
-            if (writeFirstThatFits(union, value, unknown)) {
+            List<Misfit> refusals = new ArrayList<>();
+            if (writeFirstThatFits(union, value, refusals)) {
                 return;
             }
-            unknown.addAll(inNoRecord(branches, value));
-            index = Branches.NONE;
+            Set<Misfit.Unknown> unknown = new HashSet<>(inNoRecord(branches, value));
+            refusals.forEach(refusal -> unknown.addAll(refusal.unknownNames()));
+            throw refusals.stream()
+                    .filter(Misfit::isOfSchema)
+                    .findFirst()
+                    .orElseGet(() -> Misfit.expected(union, value).lacking(unknown));
         }
         if (index == Branches.NONE) {
-            throw Misfit.expected(union, value).lacking(unknown);
+            throw Misfit.expected(union, value);
         }
         out.writeLong(index);
         writeBranch(branches.get(index), from, value);
     }
 
     /** The names in an object that none of these types has as a field. */
-    private static List<String> inNoRecord(List<Schema> types, @Nullable Object value) {
+    private static List<Misfit.Unknown> inNoRecord(List<Schema> types, @Nullable Object value) {
         List<Schema> records = types.stream().filter(Types::isRecord).toList();
         if (records.isEmpty() || value instanceof IndexedRecord || !isObject(value)) {
             return List.of();
@@ -174,18 +178,18 @@ final class Encoder {
         return entries(records.get(0), value).stream()
                 .map(entry -> String.valueOf(entry.getKey()))
                 .filter(name -> records.stream().allMatch(record -> Names.find(record, name) == null))
+                .flatMap(name -> records.stream().map(record -> new Misfit.Unknown(record.getFullName(), name)))
                 .toList();
     }
 
-    /** @param unknown gets the names for which a branch was refused */
-    private boolean writeFirstThatFits(Schema union, @Nullable Object value, Set<String> unknown) {
+    private boolean writeFirstThatFits(Schema union, @Nullable Object value, List<Misfit> refusals) {
         List<Schema> branches = union.getTypes();
         for (boolean own : new boolean[] {true, false}) {
             for (int i = 0; i < branches.size(); i++) {
                 Schema branch = branches.get(i);
                 if (own == isOwnType(union, branch, value)
                         && mayFit(branch, value)
-                        && tryBranch(i, branch, value, unknown)) {
+                        && tryBranch(i, branch, value, refusals)) {
                     return true;
                 }
             }
@@ -225,7 +229,7 @@ final class Encoder {
         return union.getIndexNamed(Schema.Type.INT.getName()) != null;
     }
 
-    private boolean tryBranch(int index, Schema branch, @Nullable Object value, Set<String> unknown) {
+    private boolean tryBranch(int index, Schema branch, @Nullable Object value, List<Misfit> refusals) {
         int start = out.size();
         try {
             out.writeLong(index);
@@ -234,7 +238,7 @@ final class Encoder {
         } catch (Misfit e) {
             out.truncate(start);
             out.spend(FAILED_BRANCH_COST);
-            unknown.addAll(e.unknownNames());
+            refusals.add(e);
             return false;
         }
     }

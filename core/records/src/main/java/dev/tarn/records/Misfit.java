@@ -5,6 +5,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
@@ -21,9 +22,12 @@ final class Misfit extends TarnException {
 
     private static final int MAX_SHOWN_CHARS = 300;
 
+    /** A name in the input, and the full name of the record or enum that lacks it. */
+    record Unknown(String type, String name) implements Serializable {}
+
     private String path = "";
-    /** Names in the input that the schema doesn't have, if that may be the fault. */
-    private ImmutableSet<String> unknownNames = ImmutableSet.of();
+    /** If those may be the fault. */
+    private ImmutableSet<Unknown> unknownNames = ImmutableSet.of();
 
     private boolean schemaAtFault;
 
@@ -46,12 +50,12 @@ final class Misfit extends TarnException {
     static Misfit unknownField(Schema record, String name) {
         Misfit unknown = new Misfit("is not in the schema, which has "
                 + showNames(record.getFields().stream().map(Schema.Field::name)));
-        return unknown.lacking(Set.of(name)).in(name);
+        return unknown.lacking(Set.of(new Unknown(record.getFullName(), name))).in(name);
     }
 
     static Misfit inNoOneSchema(String path) {
-        return new Misfit("was removed from the dataset's schema, and no earlier one has all the other fields. Leave it"
-                        + " out, or bring it back with `tarn dataset schema`")
+        return new Misfit("is not in any schema that has all the rest of the row, since a field was removed. Leave that"
+                        + " field out, or bring it back with `tarn dataset schema`")
                 .in(path)
                 .ofSchema();
     }
@@ -98,12 +102,12 @@ final class Misfit extends TarnException {
         return schemaAtFault;
     }
 
-    Misfit lacking(Set<String> names) {
+    Misfit lacking(Set<Unknown> names) {
         unknownNames = ImmutableSet.copyOf(names);
         return this;
     }
 
-    Set<String> unknownNames() {
+    Set<Unknown> unknownNames() {
         return unknownNames;
     }
 

@@ -26,16 +26,18 @@ final class Projection implements ViewFunction {
     }
 
     private final Schemas schemas;
-    /** By each field's name in the newest schema, the one that was asked for, which may be an earlier one. */
+    private final int shownId;
+    /** By each field's name in the shown schema, the one that was asked for, which may be an earlier one. */
     private final Map<String, String> names = new HashMap<>();
 
     private final PerSchema<Layout> layouts;
 
     Projection(Schemas schemas, Collection<String> names) {
         this.schemas = schemas;
-        schemas.newestValue();
+        shownId = schemas.newestShowing(names);
+        schemas.value(shownId);
         for (String name : Set.copyOf(names)) {
-            if (this.names.put(schemas.shownField(name).name(), name) != null) {
+            if (this.names.put(schemas.shownField(shownId, name).name(), name) != null) {
                 throw Misfit.givenTwice(name);
             }
         }
@@ -49,11 +51,11 @@ final class Projection implements ViewFunction {
 
     /** Of the records that results are read as. */
     Schema schema() {
-        Schema newest = schemas.newestValue();
+        Schema shown = schemas.value(shownId);
         return Types.record(
-                newest.getFullName(),
-                newest.getDoc(),
-                () -> newest.getFields().stream()
+                shown.getFullName(),
+                shown.getDoc(),
+                () -> shown.getFields().stream()
                         .filter(field -> names.containsKey(field.name()))
                         .map(this::asAsked)
                         .toList());
@@ -109,15 +111,15 @@ final class Projection implements ViewFunction {
             if (field != null) {
                 fields.add(field);
             } else {
-                hasRenamed |= toNewest(id).to(schemas.shownField(name)) != null;
+                hasRenamed |= toShown(id).to(schemas.shownField(shownId, name)) != null;
             }
         }
         fields.sort(Comparator.comparingInt(Schema.Field::pos));
         return new Layout(fields, hasRenamed);
     }
 
-    private RecordResolution toNewest(int id) {
-        return schemas.resolution(id, schemas.currentId());
+    private RecordResolution toShown(int id) {
+        return schemas.resolution(id, shownId);
     }
 
     private byte[] project(int id, int firstField, Cursor in) {
@@ -138,7 +140,7 @@ final class Projection implements ViewFunction {
         List<Cell> wanted = MixedRows.read(schemas, id, schemas.value(id).getFields(), in).stream()
                 .filter(cell -> {
                     RecordResolution.Link link =
-                            toNewest(cell.last().schemaId()).from(cell.last().field());
+                            toShown(cell.last().schemaId()).from(cell.last().field());
                     return link != null && names.containsKey(link.to().name());
                 })
                 .toList();

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericEnumSymbol;
@@ -211,7 +212,7 @@ final class Scalars {
 
     private static int symbolIndex(Schema schema, String symbol) {
         if (!schema.hasEnumSymbol(symbol)) {
-            throw Misfit.expected(schema, symbol);
+            throw Misfit.expected(schema, symbol).lacking(Set.of(new Misfit.Unknown(schema.getFullName(), symbol)));
         }
         return schema.getEnumOrdinal(symbol);
     }

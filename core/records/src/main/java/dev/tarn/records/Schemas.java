@@ -19,7 +19,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +52,9 @@ public final class Schemas {
     private final Supplier<Integer> currentId =
             Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
     private final Supplier<Set<String>> fieldNames = Suppliers.memoize(this::allFieldNames);
-    private final Supplier<Set<String>> spellings = Suppliers.memoize(this::allSpellings);
     private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
     private final PerSchema<Map<String, String>> firstNames;
+    private final PerSchema<Lineage> lineages;
     private final PerSchema<PerSchema<RecordResolution>> resolutions;
     private final Memo<Schema, OptionalInt> matches = Memo.byIdentity(this::match);
 
@@ -71,6 +70,7 @@ public final class Schemas {
                 new PerSchema<>(texts.size(), id -> KeyHash.of(texts.get(id - 1).getBytes(UTF_8)));
         faults = new String[texts.size()];
         firstNames = new PerSchema<>(texts.size(), id -> new ConcurrentHashMap<>());
+        lineages = new PerSchema<>(texts.size(), id -> new Lineage(this, id));
         resolutions = new PerSchema<>(
                 texts.size(),
                 reader -> new PerSchema<>(texts.size(), writer -> Resolution.ofRecords(value(writer), value(reader))));
@@ -256,24 +256,35 @@ public final class Schemas {
         try {
             return encoder.apply(newest);
         } catch (Misfit first) {
-            if (newestOnly
-                    || first.unknownNames().stream()
-                            .noneMatch(name -> spellings.get().contains(Names.lowerCase(name)))) {
+            Set<String> gap = newestOnly ? Set.of() : knownElsewhere(newest, first);
+            if (gap.isEmpty()) {
                 throw first;
             }
-            boolean topLevel = first.unknownNames().equals(Set.of(first.path()));
-            boolean removed = topLevel && fieldType(first.path()).isPresent();
+            boolean topLevel = gap.equals(Set.of(first.path()));
+            boolean removed =
+                    topLevel && fields.stream().allMatch(name -> fieldType(name).isPresent());
             for (int id : topLevel
                     ? new int[0]
                     : usableIds().filter(id -> id != newest).toArray()) {
                 try {
                     return encoder.apply(id);
                 } catch (Misfit other) {
-                    removed |= !other.unknownNames().isEmpty() && !other.path().equals(first.path());
+                    Set<String> otherGap = removed ? Set.of() : knownElsewhere(id, other);
+                    removed |= other.isOfSchema();
+                    removed |= !otherGap.isEmpty()
+                            && !(otherGap.equals(gap) && other.path().equals(first.path()));
                 }
             }
             throw removed ? Misfit.inNoOneSchema(first.path()) : first;
         }
+    }
+
+    /** Of the names for which a schema has refused some input, those that another has in the same place. */
+    private Set<String> knownElsewhere(int id, Misfit refusal) {
+        return refusal.unknownNames().stream()
+                .filter(unknown -> lineages.get(id).has(unknown))
+                .map(Misfit.Unknown::name)
+                .collect(toSet());
     }
 
     private int newestWith(Collection<String> fields) {
@@ -314,10 +325,18 @@ public final class Schemas {
         return field;
     }
 
-    /** A field of the values that reads show, by its name or one that it had. */
-    Schema.Field shownField(String name) {
-        Schema.Field renamed = Names.byNameOrAlias(newestValue(), name);
-        return renamed != null ? renamed : field(currentId(), name);
+    /** The newest schema that has all the fields that a reader names, so that it outlasts the removal of one. */
+    int newestShowing(Collection<String> names) {
+        return usableIds()
+                .filter(id -> names.stream().allMatch(name -> Names.byNameOrAlias(value(id), name) != null))
+                .findFirst()
+                .orElse(currentId());
+    }
+
+    /** A field of a value, by its name or one that it had. */
+    Schema.Field shownField(int id, String name) {
+        Schema.Field renamed = Names.byNameOrAlias(value(id), name);
+        return renamed != null ? renamed : field(id, name);
     }
 
     /** A field of a value, by any name that input may give it. */
@@ -383,16 +402,6 @@ public final class Schemas {
         } catch (Misfit e) {
             return false;
         }
-    }
-
-    /** The names and aliases of all fields that there have been, in lower case. */
-    private Set<String> allSpellings() {
-        return usableIds()
-                .boxed()
-                .flatMap(id -> Types.allFields(value(id)).stream())
-                .flatMap(field -> Stream.concat(Stream.of(field.name()), field.aliases().stream()))
-                .map(Names::lowerCase)
-                .collect(toSet());
     }
 
     private Set<String> allFieldNames() {

@@ -14,6 +14,7 @@ final class Scorer implements ViewFunction {
     private static final byte[] NO_SCORE = {};
 
     private final Schemas schemas;
+    private final int shownId;
     private final Schema.Field field;
     private final FloatMath math;
     private final double[] query;
@@ -28,7 +29,8 @@ final class Scorer implements ViewFunction {
     Scorer(Schemas schemas, View.Score score, FloatMath math) {
         this.schemas = schemas;
         this.math = math;
-        field = schemas.shownField(score.field());
+        shownId = schemas.newestShowing(List.of(score.field()));
+        field = schemas.shownField(shownId, score.field());
         query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;
         FloatVectors.check(field);
@@ -75,15 +77,15 @@ final class Scorer implements ViewFunction {
 
     /** The field in the schema that wrote a value. Null if that is from before the field. */
     private Schema.@Nullable Field written(int id) {
-        if (id == schemas.currentId()) {
+        if (id == shownId) {
             return field;
         }
-        RecordResolution.Link link = toNewest(id).to(field);
+        RecordResolution.Link link = toShown(id).to(field);
         return link == null ? null : link.from();
     }
 
-    private RecordResolution toNewest(int id) {
-        return schemas.resolution(id, schemas.currentId());
+    private RecordResolution toShown(int id) {
+        return schemas.resolution(id, shownId);
     }
 
     private Schema.@Nullable Field skipToVector(int id, Cursor in) {
@@ -101,9 +103,9 @@ final class Scorer implements ViewFunction {
                 MixedRows.read(schemas, id, schemas.value(id).getFields(), in);
         Sink vector = new Sink();
         MixedRows.copy(
-                MixedRows.place(cells, this::toNewest, schemas.newestValue())[field.pos()],
+                MixedRows.place(cells, this::toShown, schemas.value(shownId))[field.pos()],
                 field,
-                this::toNewest,
+                this::toShown,
                 vector);
         return score(field.schema(), new Cursor(vector.toBuffer()));
     }

@@ -60,6 +60,28 @@ class ViewTest {
         assertRefused(() -> codec.view(new View.Fields(List.of("v", "x"))), "given twice");
     }
 
+    @Test
+    void aRemovedFieldIsReadAndScoredAsAnOldClientReadsIt() {
+        String before = row("v ['null'," + FLOATS + "]", "n 'int'");
+        DatasetCodec old = codec(before);
+        DatasetCodec codec = codec(before, row("n 'int'", "later ['null','int']"));
+        byte[] stored = encode(old, "{'n':1,'v':[2.0]}");
+        byte[] updated = codec.updates().merge(stored, List.of(codec.updates().fromJava(Map.of("n", 5))));
+        List<String> asked = List.of("n", "v");
+        View score = new View.Score("v", View.Metric.DOT, new float[] {3});
+
+        Map.of(stored, "{'v':[2.0],'n':1}", updated, "{'v':[2.0],'n':5}", encode(codec, "{'n':3}"), "{'v':null,'n':3}")
+                .forEach((value, expected) -> {
+                    byte[] projected = codec.view(new View.Fields(asked)).apply(direct(value));
+                    assertThat(text(codec.values().reader(asked), projected)).isEqualTo(expected);
+                });
+        for (byte[] value : List.of(stored, updated)) {
+            assertThat(codec.view(score).apply(direct(value)))
+                    .isEqualTo(old.view(score).apply(direct(stored)));
+        }
+        assertRefused(() -> codec.view(new View.Fields(List.of("v", "later"))), "'v' is not in the schema");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"'float'", "'double'", "['null','float']", "['double','null']"})
     void scoresMatchThePlainFormulas(String element) {

@@ -53,6 +53,11 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
                             .toList();
         }
 
+        /** A projection also gives a removed field, which the hash no longer has. */
+        boolean shows(String field) {
+            return Names.find(DatasetCodec.of(result.dataset()).schemas().newestValue(), field) != null;
+        }
+
         /** Of a whole row: what a server would have answered for the view. */
         Found as(View view) {
             byte[] row = value();
@@ -142,8 +147,9 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
         return one(
                 command.bytes(0),
                 new View.Fields(names),
-                found -> reply.apply(
-                        found.spell(names).stream().map(fields(found)::get).toList()));
+                found -> reply.apply(found.spell(names).stream()
+                        .map(Maps.filterKeys(fields(found), found::shows)::get)
+                        .toList()));
     }
 
     private static RedisRead score(RedisCommand command) {

@@ -49,6 +49,14 @@ class RedisAnswersTest {
     }
 
     @Test
+    void aRemovedFieldIsNilAsItIsLeftOutOfTheHash() throws IOException {
+        String kept = "{'name':'n','type':['null','int'],'default':null}";
+        gateway.datasets.putDataset("d", kept + ",{'name':'gone','type':['null','int'],'default':null}", kept);
+        assertThat(gateway.redis("HSET d:1 n 1 gone 2\nHMGET d:1 n gone\nHEXISTS d:1 gone\nHDEL d:1 gone\n"))
+                .isEqualTo(":2 *2 $1 1 $-1 :0 :0");
+    }
+
+    @Test
     void aTransactionWithAScoreReadsOneVersion() throws IOException {
         assertThat(gateway.redis("HSET members:1 connections 4 embedding [1,2]\n"))
                 .isEqualTo(":2");

@@ -73,15 +73,42 @@ class ScreenTest implements Screen.Schemas {
         String optional = ",{'name':'%s','type':['null','int'],'default':null}";
         Screen later = screenOf(
                 row.formatted(optional.formatted("zip"), optional.formatted("old")),
-                row.formatted("", optional.formatted("added")));
+                row.formatted(optional.formatted("floor"), optional.formatted("added")));
 
         assertThat(later.decode(message(0, "{'id':'ann','home':{'city':'Oslo','" + zip + "':1}}")))
                 .hasSize(1);
         assertThat(later.decode(message(1, "{'id':'ann','home':{'city':'Oslo','old':1}}")))
                 .isEmpty();
-        for (String rest : List.of("'home':{'city':'Oslo','zip':1}", "'home':null,'old':1")) {
-            assertThatThrownBy(() -> later.decode(message(2, "{'id':'ann','added':1," + rest + "}")))
+        assertThat(later.decode(message(1, "{'id':'ann','added':1,'home':{'city':'Oslo','old':1}}")))
+                .as("no schema had that name in that record")
+                .isEmpty();
+        for (String rest : List.of("'home':{'city':'Oslo','zip':1,'junk':1}", "'home':null,'old':1,'junk':1")) {
+            assertThat(later.decode(message(1, "{'id':'ann'," + rest + "}"))).isEmpty();
+        }
+        for (String rest : List.of(
+                "'added':1,'home':{'city':'Oslo','zip':1}",
+                "'added':1,'home':null,'old':1",
+                "'home':{'city':'Oslo','zip':1,'floor':1}")) {
+            assertThatThrownBy(() -> later.decode(message(2, "{'id':'ann'," + rest + "}")))
                     .hasMessageContaining("was removed");
+        }
+    }
+
+    @Test
+    void skipsNoneWithARemovedFieldAndALaterSymbolOrType() {
+        String row = "{'type':'record','name':'R','fields':[{'name':'id','type':'string'},"
+                + "{'name':'plan','type':{'type':'enum','name':'P','symbols':[%s],'default':'FREE'},'default':'FREE'},"
+                + "{'name':'home','default':null,'type':['null','string',{'type':'record','name':'H','fields':["
+                + "{'name':'floor','type':%s,'default':null}]}]}%s]}";
+        Screen later = screenOf(
+                row.formatted("'FREE'", "'null'", ",{'name':'fax','type':['null','int'],'default':null}"),
+                row.formatted("'FREE','PRO'", "['null','int']", ""));
+
+        assertThat(later.decode(message(0, "{'id':'ann','fax':1,'plan':'BOGUS'}")))
+                .isEmpty();
+        for (String rest : List.of("'plan':'PRO'", "'home':{'floor':1}")) {
+            assertThatThrownBy(() -> later.decode(message(1, "{'id':'ann','fax':1," + rest + "}")))
+                    .hasMessageContaining("tarn dataset schema");
         }
     }
 
