@@ -16,11 +16,20 @@ CSV file ends within a line and another doesn't, since one job ends all its file
 **Cost.** A job with empty parts must name its files or confirm. A column that turns all null in Spark's JSON needs one
 confirmation.
 
-**What has no fix.** A folder without its last part, or plain text that is cut at a line's end, is byte for byte what a job with
-fewer rows writes. So is a lone CSV file that is cut within its last cell. Hadoop's `_SUCCESS` is empty, so only `.crc` files, a
-commit's list, a total in the names or the count of keys can tell, and those are checked.
+**More that can be seen.** Small files of 17 kinds were cut at each length (Parquet at each seventh), and the markers of common jobs looked at. These went live
+unseen, and are now refused:
 
-**Test.** Three cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
+- an empty `.gz`, `.zst` or other compressed file;
+- a cut within the last 512 bytes that a `.crc` file covers, and any in Hive's `000000_0`;
+- a cut in a job's only CSV part, or in parts without an extension;
+- a missing part that the `_SUCCESS` of a committer for S3, Azure or GCS lists, or whose rows Parquet's `_metadata` counts.
+
+**What has no fix.** Take a job that writes parts 0 to 2, and one that has only the rows of parts 0 and 1. Without its last part the
+first folder is byte for byte the second, and a push is given nothing else. To refuse one is to refuse the other, and so every folder.
+The same holds for plain text that is cut at a line's end, Avro at a block's, joined gzip at a member's, and a lone CSV file within its last
+cell. Hadoop's own `_SUCCESS` is empty. So only markers, a total in the names or the count of keys can tell, and those are checked.
+
+**Test.** Cases in `UnfinishedFolderTest`, which failed before, `UnnamedFieldsTest`, and
 `PushAndWriteIT.aPushThatLacksAServedColumnOrAShardNeedsConfirming`, which had asserted the warning.
 
 For what is left, `UnfinishedFolderTest.refusesAFolderThatLacksItsLastPart` is expected to fail.

@@ -1,4 +1,4 @@
-"""Writes the files in writers/, with pandas, PyArrow, Polars and DuckDB."""
+"""Writes the files in writers/ and summarized/, with pandas, PyArrow, Polars and DuckDB."""
 
 import datetime as dt
 import json
@@ -60,3 +60,12 @@ pq.write_table(
 
 for name, keys in ("key-twice", [b"x", b"x"]), ("keys-in-latin1", [b"caf\xe9", b"caf\xe8"]):
     arrow(name, m=pa.MapArray.from_arrays([0, 2], pa.array(keys, pa.binary()).view(pa.string()), pa.array([1, 2])))
+
+SUMMARIZED = Path(__file__).parent / "summarized"
+SUMMARIZED.mkdir(exist_ok=True)
+footers: list[pq.FileMetaData] = []
+for part in 0, 1:
+    table = pa.table({"id": [2 * part, 2 * part + 1], "n": [1, 2]})
+    pq.write_table(table, SUMMARIZED / f"part.{part}.parquet", metadata_collector=footers)
+    footers[-1].set_file_path(f"part.{part}.parquet")
+pq.write_metadata(table.schema, SUMMARIZED / "_metadata", metadata_collector=footers)

@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 /** Finds the data files in a folder that Spark or Hive wrote. */
 final class Folders {
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+    /** A UUID, a ULID or a long run of hex, or else a number. */
+    private static final Pattern CODE_OR_NUMBER = Pattern.compile(
+            "(?<!\\p{Alnum})(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|[0-7][0-9A-Z]{25}|\\p{XDigit}{24,})(?!\\p{Alnum})"
+                    + "|[0-9]+");
+
+    private static final Pattern EXTENSIONS = Pattern.compile(
+            "(\\.(parquet|avro|[ct]sv|txt|jsonl?|ndjson|gz(ip)?|zstd?|bz2|xz|lz4|snappy|sz|deflate|zlib|zz))+$",
+            Pattern.CASE_INSENSITIVE);
     private static final int LONGEST_NUMBER = 20;
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
@@ -39,7 +47,7 @@ final class Folders {
             + "|\\..*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.\\p{Alnum}{6}"
             + "|.*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.(?!\\d{8})\\p{XDigit}{8}");
     /** No such file is empty once it is whole. */
-    private static final Pattern WITH_HEADER = Pattern.compile(".*\\.(parquet|avro)");
+    private static final Pattern WITH_HEADER = Pattern.compile(".*\\.(parquet|avro|gz|bz2|xz|zst|lz4)");
 
     /**
      * A data file as it was when it was found.
@@ -62,15 +70,31 @@ final class Folders {
         found.clear();
         visited.clear();
         if (Files.isDirectory(root)) {
-            for (Path above = root.toRealPath().getParent(); above != null; above = above.getParent()) {
-                refuseTable(above);
-            }
+            refuseTablesAbove(root);
             collect(root, Map.of());
         } else {
             refuseUncommitted(root);
+            JobMarkers.requireEnd(root);
             addFile(root, Map.of(), false);
         }
         return List.copyOf(found);
+    }
+
+    /** For parts that are named one by one, as by a shell's pattern. */
+    static void requireFinished(Path folder) {
+        try {
+            refuseTablesAbove(folder);
+            refuseTable(folder);
+            new JobMarkers(folder, names(folder)).requireWhole();
+        } catch (IOException e) {
+            throw Source.unreadable(folder.toString(), e);
+        }
+    }
+
+    private static void refuseTablesAbove(Path folder) throws IOException {
+        for (Path above = folder.toRealPath().getParent(); above != null; above = above.getParent()) {
+            refuseTable(above);
+        }
     }
 
     private void collect(Path folder, Map<String, @Nullable String> columns) throws IOException {
@@ -158,6 +182,7 @@ final class Folders {
     private static boolean areCodes(List<String> names) {
         List<String> data = names.stream()
                 .filter(name -> !name.startsWith(".") && !name.startsWith("_"))
+                .map(Folders::stem)
                 .toList();
         return data.stream().map(String::length).distinct().count() == 1
                 && data.stream()
@@ -167,9 +192,14 @@ final class Folders {
                         > 1;
     }
 
+    /** What stays of a name when its file is compressed or converted. */
+    static String stem(String name) {
+        return EXTENSIONS.matcher(name).replaceFirst("");
+    }
+
     /** Spark and Hive don't pad the numbers in folders' names, yet hour=9 comes before hour=10. */
     private static String padded(String name) {
-        return DIGITS.matcher(name).replaceAll(number -> Strings.padStart(number.group(), LONGEST_NUMBER, '0'));
+        return CODE_OR_NUMBER.matcher(name).replaceAll(number -> Strings.padStart(number.group(), LONGEST_NUMBER, '0'));
     }
 
     private static Map<String, @Nullable String> with(

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.avro.file.DataFileConstants;
+import org.jspecify.annotations.Nullable;
 
 /** Told by content first, since Hive's files have no extension. */
 enum Format {
@@ -54,6 +56,14 @@ enum Format {
             OTHER_CODEC.refuse(name);
         }
         return first == '{' || first == '[' || name.matches(".*\\.(json|jsonl|ndjson)(\\.\\w+)?") ? JSON_LINES : CSV;
+    }
+
+    /** Null if the file is compressed whole. */
+    static @Nullable Format ofPlain(Path file) throws IOException {
+        TextStream content = TextStream.of(file);
+        try (var _ = content.text()) {
+            return content.isCompressed() ? null : of(file.toString(), content);
+        }
     }
 
     boolean isText() {

@@ -1,5 +1,8 @@
 package dev.tarn.input;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tarn.input.Folders.Found;
 import dev.tarn.proto.Exported;
@@ -109,9 +112,33 @@ public final class InputFiles implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** Refuses numbered files of which one is missing, or cut short. */
+    /** Refuses files of which one is missing or cut short, by their numbers or their job's summary. */
     public void requireAllShards() {
         Shards.requireAll(found);
+        SetMultimap<Path, Path> below = LinkedHashMultimap.create();
+        for (Path root : paths.stream().filter(Files::isDirectory).toList()) {
+            for (Found file : found) {
+                for (Path folder = file.path().getParent();
+                        folder != null && folder.startsWith(root);
+                        folder = folder.getParent()) {
+                    below.put(folder, file.path());
+                }
+            }
+        }
+        Multimaps.index(
+                        found.stream()
+                                .filter(file -> !file.inFolder())
+                                .map(Found::path)
+                                .iterator(),
+                        file -> file.toAbsolutePath().getParent())
+                .asMap()
+                .forEach((folder, named) -> {
+                    if (named.size() > 1 || named.stream().anyMatch(Shards::isNumbered)) {
+                        Folders.requireFinished(folder);
+                        below.putAll(folder, named);
+                    }
+                });
+        below.asMap().forEach(Manifests::requireAll);
     }
 
     /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */

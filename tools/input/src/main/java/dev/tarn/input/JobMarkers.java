@@ -1,12 +1,18 @@
 package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,9 +31,10 @@ final class JobMarkers {
     private static final String STARTED = "_started_";
     private static final String COMMITTED = "_committed_";
     private static final Pattern TRANSACTION = Pattern.compile("-tid-(\\d+)-");
-    private static final Pattern PART_CHECKSUMS = Pattern.compile("\\.(part-\\d.*)\\.crc");
-    private static final int CRC_HEADER_BYTES = 8;
+    private static final Pattern PART_CHECKSUMS = Pattern.compile("\\.((?:part-)?\\d.*)\\.crc");
     private static final int BYTES_PER_CRC = 512;
+    private static final byte[] CRC_HEADER =
+            Bytes.concat(new byte[] {'c', 'r', 'c', 0}, Ints.toByteArray(BYTES_PER_CRC));
 
     private final Path folder;
     private final Set<String> names;
@@ -76,7 +83,7 @@ final class JobMarkers {
             }
             Matcher checksums = PART_CHECKSUMS.matcher(name);
             if (checksums.matches()) {
-                checkAgainstChecksums(checksums.group(1), name);
+                checkAgainstChecksums(checksums.group(1));
             }
         }
         markerOfAdded.forEach((name, marker) -> {
@@ -86,22 +93,51 @@ final class JobMarkers {
         });
     }
 
-    /** Hadoop's local file system keeps a checksum for each 512 bytes of a file, which tells its length too. */
-    private void checkAgainstChecksums(String part, String checksums) throws IOException {
-        String advice = ". Copy it again, or if the change is meant, delete " + checksums;
-        if (!names.contains(part)) {
+    private void checkAgainstChecksums(String part) throws IOException {
+        if (names.contains(part)) {
+            requireEnd(folder.resolve(part));
+        } else if (names.stream().noneMatch(name -> name.startsWith(part))
+                && names.stream().anyMatch(name -> names.contains(checksumsOf(name)) && !name.startsWith("_"))) {
             // It may have been compressed or renamed since. Only a hole among the parts is a sign of loss.
-            if (names.stream().noneMatch(name -> name.startsWith(part))
-                    && names.stream()
-                            .anyMatch(name -> name.startsWith("part-") && names.contains("." + name + ".crc"))) {
-                throw refuse("lacks " + part + ", but has its checksums" + advice);
-            }
+            throw refuse("lacks " + part + ", but has its checksums" + advice(part));
+        }
+    }
+
+    /** Hadoop's local file system keeps a checksum for each 512 bytes of a file, and the last one tells its end. */
+    static void requireEnd(Path part) throws IOException {
+        String name = part.getFileName().toString();
+        Path checksums = part.resolveSibling(checksumsOf(name));
+        if (!PART_CHECKSUMS.matcher(checksumsOf(name)).matches() || !Files.isRegularFile(checksums)) {
             return;
         }
-        long blocks = (Files.size(folder.resolve(checksums)) - CRC_HEADER_BYTES) / Integer.BYTES;
-        if (Math.ceilDiv(Files.size(folder.resolve(part)), BYTES_PER_CRC) < blocks) {
-            throw refuse("has only the start of " + part + ", by its checksums" + advice);
+        long expected = (Files.size(checksums) - CRC_HEADER.length) / Integer.BYTES;
+        long blocks = Math.ceilDiv(Files.size(part), BYTES_PER_CRC);
+        if (blocks < expected || (blocks > 0 && blocks == expected && lastBlockDiffers(part, checksums, blocks - 1))) {
+            throw new TarnException(
+                    ErrorCode.INVALID,
+                    part.toAbsolutePath().getParent() + " has only the start of " + name + ", by its checksums"
+                            + advice(name));
         }
+    }
+
+    private static boolean lastBlockDiffers(Path part, Path checksums, long block) throws IOException {
+        ByteSource sums = MoreFiles.asByteSource(checksums);
+        byte[] sum = sums.slice(CRC_HEADER.length + block * Integer.BYTES, Integer.BYTES)
+                .read();
+        return Arrays.equals(sums.slice(0, CRC_HEADER.length).read(), CRC_HEADER)
+                && Ints.fromByteArray(sum)
+                        != MoreFiles.asByteSource(part)
+                                .slice(block * BYTES_PER_CRC, BYTES_PER_CRC)
+                                .hash(Hashing.crc32())
+                                .asInt();
+    }
+
+    private static String checksumsOf(String part) {
+        return "." + part + ".crc";
+    }
+
+    private static String advice(String part) {
+        return ". Copy it again, or if the change is meant, delete " + checksumsOf(part);
     }
 
     private void readCommit(String marker) throws IOException {

@@ -92,6 +92,14 @@ final class ParquetRows implements ChunkReader<GenericRecord> {
                 file.getFileMetaData().keyValueMetadata().get("pandas"), root.schema(), rows(file), known);
     }
 
+    static long count(Path path) {
+        try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
+            return rows(file);
+        } catch (IOException | RuntimeException e) {
+            throw Source.unreadable(path.toString(), e);
+        }
+    }
+
     static Schema schema(Path path, Columns known) throws IOException {
         try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path), DECODERS)) {
             return index(file, ParquetField.root(file), known).schema();

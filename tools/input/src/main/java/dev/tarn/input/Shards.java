@@ -29,8 +29,6 @@ final class Shards {
     /** Their names have numbers of five digits or more, or Dask's dot. People count from 1 too. */
     private static final Pattern FROM_ZERO = Pattern.compile("part\\..*|\\D*\\d{5}.*|.*\\d{12}.*");
 
-    private static final Pattern PLAIN_TABLE = Pattern.compile(".*\\.[ct]sv");
-
     /** @param total 0 if the names don't say */
     private record Series(@Nullable Path folder, String prefix, long total) {}
 
@@ -40,6 +38,11 @@ final class Shards {
     static void requireAll(List<Folders.Found> files) {
         requireNoHole(files);
         requireEnds(files);
+    }
+
+    static boolean isNumbered(Path file) {
+        String name = file.getFileName().toString();
+        return WITH_TOTAL.matcher(name).matches() || COUNTED.matcher(name).matches();
     }
 
     private static void requireNoHole(List<Folders.Found> files) {
@@ -69,32 +72,35 @@ final class Shards {
         found.forEach((series, numbers) -> check(series, numbers, fromZero.contains(series)));
     }
 
-    /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike. */
+    /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike, and Hadoop's end each line. */
     private static void requireEnds(List<Folders.Found> files) {
         Map<Boolean, Path> byEnding = new HashMap<>();
         for (Folders.Found file : files) {
-            String name = file.path().getFileName().toString();
-            if (file.bytes() > 0
-                    && PLAIN_TABLE.matcher(name).matches()
-                    && (WITH_TOTAL.matcher(name).matches()
-                            || COUNTED.matcher(name).matches())) {
-                byEnding.putIfAbsent(endsWithLineBreak(file), file.path());
+            Path path = file.path();
+            try {
+                if (isNumbered(path) && Format.ofPlain(path) == Format.CSV) {
+                    byEnding.putIfAbsent(endsWithLineBreak(file), path);
+                }
+            } catch (IOException e) {
+                throw Source.unreadable(path.toString(), e);
             }
         }
-        if (byEnding.size() > 1) {
+        Path open = byEnding.get(false);
+        if (open != null && (byEnding.size() > 1 || Files.exists(open.resolveSibling(JobMarkers.SUCCESS)))) {
             throw new TarnException(
                     ErrorCode.INVALID,
-                    byEnding.get(false) + " ends within a line, unlike " + byEnding.get(true)
+                    open + " ends within a line, unlike " + (byEnding.size() > 1 ? byEnding.get(true) : "a job's parts")
                             + ", so it seems cut short. Copy it again, or to push it as it is, add --confirm");
         }
     }
 
-    private static boolean endsWithLineBreak(Folders.Found file) {
+    private static boolean endsWithLineBreak(Folders.Found file) throws IOException {
         try (RandomAccessFile content = new RandomAccessFile(file.path().toFile(), "r")) {
-            content.seek(file.bytes() - 1);
-            return content.read() == '\n';
-        } catch (IOException e) {
-            throw Source.unreadable(file.path().toString(), e);
+            content.seek(Math.max(0, file.bytes() - 2));
+            int before = content.read();
+            int last = content.read();
+            // The second is UTF-16's.
+            return last == '\n' || (before == '\n' && last == 0);
         }
     }
 

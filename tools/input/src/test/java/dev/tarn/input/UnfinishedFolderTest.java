@@ -1,16 +1,22 @@
 package dev.tarn.input;
 
 import static dev.tarn.input.Loaded.keyedBy;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.tarn.known.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,17 +56,19 @@ class UnfinishedFolderTest {
         assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written.getLast())).hasMessageContaining("unfinished");
     }
 
-    @Test
-    void refusesAnEmptyParquetFile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"b.parquet", "b.csv.gz", "b.jsonl.zst"})
+    void refusesAnEmptyFileOfAFormatWithAHeader(String name) throws IOException {
         rows("a.csv");
-        write("b.parquet", "");
-        assertThatThrownBy(this::load).hasMessageContainingAll("b.parquet", "unfinished");
+        write(name, "");
+        assertThatThrownBy(this::load).hasMessageContainingAll(name, "unfinished");
     }
 
     @ParameterizedTest
     @CsvSource({
         "a-00000-of-00004.csv a-00001-of-00004.csv a-00003-of-00004.csv, 3 of 4 shards: number 2",
         "a-00000-of-00003 a-00001-of-00003 b-00002-of-00003, 2 of 3 shards: number 2",
+        "part-00000-of-00003 part-00001-of-00003, 2 of 3 shards: number 2",
         "1_of_3.csv 3_of_3.csv, 2 of 3 shards: number 2",
         "part-00000.csv part-00001.csv part-00003.csv, 3 of 4 shards: number 2",
         "out-000000000000.csv out-000000000002.csv, 2 of 3 shards: number 1"
@@ -99,6 +107,17 @@ class UnfinishedFolderTest {
         assertThat(Loaded.from(keyedBy("id"), written, null, null).rows()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"_temporary/0/part-00001.csv, has not finished", "_delta_log/0.json, Delta"})
+    void partsThatAShellHasListedAreCheckedAsTheirFolderIs(String marker, String cause) throws IOException {
+        rows("part-00000.csv");
+        write(marker, "");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written, null, null))
+                .hasMessageContaining(cause);
+        rows("mine.csv");
+        assertThat(Loaded.from(keyedBy("id"), written.getLast()).rows()).hasSize(1);
+    }
+
     @Test
     void aCommitThatListsThePartsShowsAHoleToBeHarmless() throws IOException {
         rows("part-00000-tid-2-a.csv", "part-00002-tid-2-a.csv");
@@ -107,7 +126,7 @@ class UnfinishedFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"part-0000%d.csv", "day=1/part-0000%d-a.tsv", "a-%d-of-2.csv"})
+    @ValueSource(strings = {"part-0000%d.csv", "day=1/part-0000%d-a.tsv", "a-%d-of-2.csv", "part-r-0000%d"})
     void refusesAPartThatEndsWithinALineUnlikeTheOthers(String name) throws IOException {
         write(name.formatted(0), "id,n\n1,12345\n");
         write(name.formatted(1), "id,n\n2,123");
@@ -124,6 +143,57 @@ class UnfinishedFolderTest {
         assertThatThrownBy(this::load).hasMessageContaining("lacks part-00001.csv");
         rows("part-00001.csv");
         assertThatThrownBy(this::load).hasMessageContaining("only the start of part-00001.csv");
+    }
+
+    @Test
+    void refusesTheOnlyPartOfAJobIfItEndsWithinALine() throws IOException {
+        write("_SUCCESS", "");
+        write("part-00000.csv", "id,n\n2,123");
+        assertThatThrownBy(this::load).hasMessageContainingAll("part-00000.csv", "cut short");
+        Files.writeString(dir.resolve("part-00000.csv"), "\uFEFFid,n\n2,123\n", UTF_16LE);
+        assertThat(load().rows()).hasSize(1);
+        write("part-00000.csv", "{\"id\": 2}");
+        assertThat(load().rows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-00000.csv", "000000_0"})
+    void checksumsShowACutWithinTheLastBlockAlsoOfAFileThatIsNamed(String name) throws IOException {
+        String whole = "id,v\n1," + "x".repeat(520) + "\n2,x\n";
+        ByteBuffer sums = ByteBuffer.allocate(16).put("crc\0".getBytes(UTF_8)).putInt(512);
+        Splitter.fixedLength(512)
+                .split(whole)
+                .forEach(block ->
+                        sums.putInt(Hashing.crc32().hashString(block, UTF_8).asInt()));
+        Files.write(dir.resolve("." + name + ".crc"), sums.array());
+        Path part = write(name, whole);
+        assertThat(load().rows()).hasSize(2);
+
+        write(name, whole.replace("2,x\n", ""));
+        for (Path path : List.of(dir, part)) {
+            assertThatThrownBy(() -> Loaded.from(keyedBy("id"), path))
+                    .hasMessageContaining("only the start of " + name);
+        }
+    }
+
+    @Test
+    void aCommittersSummaryShowsThatTheLastPartIsMissing() throws IOException {
+        rows("day=1/part-00000-a.csv", "day=2/part-00000-a.csv");
+        write("_SUCCESS", """
+                {"name": "org.apache.hadoop.fs.s3a.commit.files.SuccessData/1",
+                 "filenames": ["/night/day=1/part-00000-a.csv.gz", "/night/day=2/part-00000-a.csv.gz"]}""");
+        assertThat(load().rows()).hasSize(2);
+        Files.delete(written.getLast());
+        assertThatThrownBy(this::load).hasMessageContainingAll("lacks part-00000-a", "--confirm");
+    }
+
+    @Test
+    void parquetsSummaryShowsThatTheLastPartIsMissing() throws Exception {
+        Path sample = Path.of(getClass().getResource("/summarized").toURI());
+        FileUtils.copyDirectory(sample.toFile(), dir.toFile());
+        assertThat(load().rows()).hasSize(4);
+        Files.delete(dir.resolve("part.1.parquet"));
+        assertThatThrownBy(this::load).hasMessageContainingAll("2 of the 4 rows", "--confirm");
     }
 
     @Test

@@ -64,9 +64,19 @@ class WholeInputTest {
                 .containsExactly("08", "9", "10");
     }
 
-    @Test
-    void listsNamesInHexAsText() throws IOException {
-        List<String> names = List.of("0009.json", "000a.json", "0010.json", "00b2.json");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0009.json 000a.json 0010.json 00b2.json",
+                "0009.json.gz 000a.json.zst 0010.jsonl 00b2.csv",
+                "part-9.jsonl part-10.json part-11.json",
+                "0009UUID.json 000aUUID.json 0010UUID.json last.json",
+                "9-0009UUID.json 9-000aUUID.json 10-0009UUID.json",
+                "01JGFJJZ000000000000000009 01JGFJJZ00000000000000000A 01JGFJJZ000000000000000010 notes"
+            })
+    void listsCodesAsTextAndNumbersByValue(String inOrder) throws IOException {
+        List<String> names = List.of(
+                inOrder.replace("UUID", "0000-0000-7000-8000-000000000000").split(" "));
         for (String name : names) {
             Files.writeString(dir.resolve(name), "{}");
         }
