@@ -6,6 +6,7 @@ import dev.tarn.testing.CommandResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +87,23 @@ class UsageTest {
         CommandResult result = run("server", "s", "--cluster", file.toString());
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.stderr()).contains("would listen on 192.0.2.1", "--insecure");
+    }
+
+    @Test
+    void aSchemaFileMayHaveAByteOrderMarkButNoOtherEncoding() throws IOException {
+        String schema = "{'type':'record','name':'R','fields':[{'name':'id','type':'string','default':'Zo\u00eb'}]}"
+                .replace('\'', '"');
+        String file = dir.resolve("row.avsc").toString();
+        String none = dir.resolve("cluster.toml").toString();
+
+        Files.writeString(Path.of(file), schema, StandardCharsets.ISO_8859_1);
+        assertThat(run("dataset", "create", "d", "--key", "id", "--schema", file, "--cluster", none)
+                        .stderr())
+                .contains("not UTF-8");
+        Files.writeString(Path.of(file), "\uFEFF" + schema);
+        assertThat(run("ingest", "d", "--brokers", "127.0.0.1:1", "--topic", "t", "--avro", file, "--cluster", none)
+                        .stderr())
+                .contains("no cluster file");
     }
 
     @Test

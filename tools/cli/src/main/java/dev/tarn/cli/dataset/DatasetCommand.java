@@ -1,7 +1,6 @@
 package dev.tarn.cli.dataset;
 
 import static dev.tarn.client.TarnClient.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +8,7 @@ import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Listing;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.TextFile;
 import dev.tarn.client.Admin;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
@@ -343,7 +343,6 @@ public final class DatasetCommand {
         if (Files.isDirectory(file)) {
             throw new TarnException(ErrorCode.INVALID, file + " is a folder, not a schema file");
         }
-        // Bytes that aren't UTF-8 are left for the schema's parser to refuse. A byte order mark is dropped.
-        return new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "");
+        return TextFile.read(file);
     }
 }

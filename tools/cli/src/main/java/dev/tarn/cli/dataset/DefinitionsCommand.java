@@ -7,6 +7,7 @@ import com.google.protobuf.TextFormat;
 import dev.tarn.cli.AdminCommand;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.StateAge;
+import dev.tarn.cli.TextFile;
 import dev.tarn.client.Admin;
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.InputFiles;
@@ -147,7 +148,7 @@ abstract class DefinitionsCommand extends AdminCommand {
             }
             Definitions saved;
             try {
-                saved = TextFormat.parse(Files.readString(file).replaceFirst("^\uFEFF", ""), Definitions.class);
+                saved = TextFormat.parse(TextFile.read(file), Definitions.class);
             } catch (TextFormat.ParseException e) {
                 throw new TarnException(
                         ErrorCode.INVALID,

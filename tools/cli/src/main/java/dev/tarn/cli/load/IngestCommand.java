@@ -4,12 +4,12 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
+import dev.tarn.cli.TextFile;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.kafka.Ingest;
 import dev.tarn.records.Schemas;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -77,7 +77,7 @@ public final class IngestCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        Schema schema = avro == null ? null : Schemas.parse(Files.readString(avro));
+        Schema schema = avro == null ? null : Schemas.parse(TextFile.read(avro));
         Ingest.Options options = new Ingest.Options(
                 topic,
                 consumerSettings(),
@@ -107,9 +107,7 @@ public final class IngestCommand extends Subcommand {
     private Map<String, String> consumerSettings() throws IOException {
         Properties settings = new Properties();
         if (consumerConfig != null) {
-            try (Reader in = Files.newBufferedReader(consumerConfig)) {
-                settings.load(in);
-            }
+            settings.load(new StringReader(TextFile.read(consumerConfig)));
         }
         settings.setProperty("bootstrap.servers", brokers);
         return Maps.fromProperties(settings);
