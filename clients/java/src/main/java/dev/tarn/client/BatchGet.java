@@ -230,7 +230,7 @@ final class BatchGet {
     }
 
     void onReply(VersionRead origin, Part part, GetReply reply, long nowMs) {
-        if (part.sentMs - reply.lagMs() > startMs && heldVersion == 0 && lacksTheSession(reply)) {
+        if (part.sentMs - reply.lagMs() > startMs && heldVersion == 0 && lacksTheSession(origin, reply)) {
             throw new TarnException(
                     ErrorCode.SESSION_AHEAD,
                     "The session claims a write or version that "
@@ -284,7 +284,11 @@ final class BatchGet {
     }
 
     /** From a server that has all that was saved before the read began, this proves that waiting won't help. */
-    private boolean lacksTheSession(GetReply reply) {
+    private boolean lacksTheSession(VersionRead origin, GetReply reply) {
+        // A server names a canary only to a read that asks for it.
+        if (reply.currentVersion() < batch.versionFloor && origin.version() > batch.versionFloor) {
+            return false;
+        }
         Outcome lacking = reply.currentVersion() < batch.versionFloor ? Outcome.NO_VERSION : Outcome.BEHIND;
         return reply.outcomes().length > 0 && Arrays.stream(reply.outcomes()).allMatch(lacking::equals);
     }

@@ -313,6 +313,24 @@ class ReadTest {
         }
     }
 
+    /** Servers that have yet to hear of the abort give the version before the canary as current. */
+    @Test
+    void aSessionThatSawAnAbortedCanaryIsNotTakenForForged() {
+        read();
+        cluster.activate(3);
+        loop.runFor(1000);
+        set("", node -> {
+            node.knownVersion = 1;
+            node.canaryVersion = 2;
+            node.lagWhenBehindMs = 100;
+        });
+        Session sawCanary = Session.fromToken(new SessionToken(1, 2, new long[0]).encode());
+        var read = client.raw("d").getAllAsync(KEYS, ReadOptions.in(sawCanary));
+        loop.runFor(1000);
+        set("", node -> node.knownVersion = 3);
+        assertThat(cluster.await(read).version()).isGreaterThanOrEqualTo(2);
+    }
+
     @Test
     void aForgedSessionFailsOnceAReplicaIsKnownToHaveEverything() {
         set("", node -> node.lagWhenBehindMs = 700);
