@@ -57,8 +57,8 @@ moment sooner. Slow or dead replicas must not turn saved writes into unknown one
 counts instead.
 
 The wait is about one fetch, 100 ms. A Redis connection answers its pipeline in turns of 1,000 commands, so that would cap it
-near 10,000 writes a second, and one without a pipeline near 10. Callers who asked for no session therefore don't wait,
-and keep the old limit.
+near 10,000 writes a second, and one without a pipeline near 10. Callers who asked for no session therefore didn't wait at first.
+Since [O12](bugs/O12-sessions-that-fail.md) they do.
 
 ## A wrong guess
 

@@ -11,10 +11,15 @@ reach is over 15 s behind another region's, since it no longer says which of tho
 one wait of a read gives that text: a replica has answered under a schema that the client doesn't know yet. So the read had spent
 all but 184 ms of its 10 s in the cut, and the state took longer to arrive. This was read in the code, and nothing was changed.
 
-**Open: the whole log stops within about 200 ms of a plain Redis write**, or of an HTTP write without `session`. The write is
-saved and no replica has it, so that session's reads of its partition fail until the log is back. No answer is right once the
-write was acknowledged. The only fix is to wait for a replica first, as every session that was asked for does. That costs about
-100 ms for each write, or each turn of a pipeline, also for callers who never read; `sessions.md` has the figures. It was not
-made the default, as the loss of the whole log is beyond what Served promises. `TARN.SESSION` with a token turns it on.
+**Fixed: the whole log stopped within about 200 ms of a plain Redis write**, or of an HTTP write without `session`. The write was
+saved and no replica had it, so that session's reads of its partition failed until the log was back. No answer is right once the
+write is acknowledged. So the gateway's writes now wait for a replica, as those of a session that was asked for always did.
 
-**Test.** `WriteTest.anImplicitSessionReadsOnIfTheLogStopsJustAfterItsWrite` is expected to fail.
+**Options.** [Sessions](../sessions.md) has those that were turned down. A connection can't know that its caller will never read, and an
+HTTP answer has a token in any case. Java's `Session.implicit()` stays, for a caller who chooses it.
+
+**Cost.** Each HTTP write, and each turn of a pipeline, waits for one fetch from the log. Writes to a partition within 10 ms share one
+get, which counts against a read quota. If no replica answers, a write takes 500 ms and an append more.
+
+**Test.** `UnaskedSessionsTest` shows that the gateway's sessions wait, and `WriteTest.aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped`
+that such a session reads on. They replace the expected failure, which used `Session.implicit()` in the gateway's place.

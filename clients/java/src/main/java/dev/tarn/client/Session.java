@@ -42,8 +42,8 @@ public final class Session {
     }
 
     /**
-     * For a caller who didn't ask for a session, and may never read. Its writes end once they are saved, without waiting
-     * for a replica to have them, and its reads do that waiting.
+     * For a caller who may never read. Its writes end once they are saved, without waiting for a replica to have them.
+     * Its reads do that waiting, and fail if the whole log has stopped in between.
      */
     public static Session implicit() {
         return new Session(new SessionToken(0, 0, new long[0]), false);

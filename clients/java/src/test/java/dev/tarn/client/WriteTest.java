@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.client.WriteResult.Outcome;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.log.Topic;
 import dev.tarn.log.memory.MemoryConnection.Fault;
@@ -183,19 +182,6 @@ class WriteTest {
         cluster.log.setFault(Fault.REPLIES_LOST);
         assertThat(cluster.await(write).outcome()).isEqualTo(Outcome.UNKNOWN);
         cluster.await(bytes.getAsync(KEY, ReadOptions.in(session)));
-    }
-
-    @Test
-    @KnownBug(value = "O12", failsWith = "the read of a session that nobody asked for")
-    void anImplicitSessionReadsOnIfTheLogStopsJustAfterItsWrite() {
-        Session session = Session.implicit();
-        CompletableFuture<WriteResult> write = bytes.writeAsync(List.of(PUT), session);
-        loop.runFor(100);
-        cluster.log.setFault(Fault.REPLIES_LOST);
-        cluster.await(write);
-        CompletableFuture<?> read = bytes.getAsync(KEY, ReadOptions.in(session));
-        loop.runFor(1000);
-        assertThat(read).as("the read of a session that nobody asked for").isCompleted();
     }
 
     @Test

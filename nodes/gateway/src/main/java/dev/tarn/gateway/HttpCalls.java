@@ -108,10 +108,9 @@ record HttpCalls(Datasets datasets) {
     }
 
     private static Session session(JsonObject body) {
-        if (!body.has("session")) {
-            return Session.implicit();
-        }
-        return body.text("session").isEmpty() ? new Session() : Session.fromToken(body.text("session"));
+        return !body.has("session") || body.text("session").isEmpty()
+                ? new Session()
+                : Session.fromToken(body.text("session"));
     }
 
     /** Converts an array's items, and says which one failed. */

@@ -34,7 +34,7 @@ final class RedisSessions {
         if (entry != null && entry.datasetId() == id) {
             return entry.session();
         }
-        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : Session.implicit();
+        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : new Session();
         put(dataset, session);
         return session;
     }

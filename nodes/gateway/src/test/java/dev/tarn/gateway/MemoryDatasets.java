@@ -44,6 +44,7 @@ final class MemoryDatasets implements Datasets, Catalog {
               {"name": "embedding", "type": ["null", {"type": "array", "items": "float"}]}]}""";
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+    final List<Session> writeSessions = new CopyOnWriteArrayList<>();
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
     /** Asked once for each batch-get. */
@@ -105,6 +106,7 @@ final class MemoryDatasets implements Datasets, Catalog {
     public synchronized CompletableFuture<Void> write(
             String name, Function<DatasetCodec, List<Write>> writes, Session session) {
         DatasetCodec codec = codec(name);
+        writeSessions.add(session);
         for (Write write : writes.apply(codec)) {
             StreamRecord record = WriteRecords.of(write);
             values.compute(List.of(name, record.getKey()), (key, before) -> switch (record.getChangeCase()) {
