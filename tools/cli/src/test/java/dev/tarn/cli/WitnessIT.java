@@ -240,8 +240,9 @@ class WitnessIT {
         eventually(() -> cluster.tarn("verify", "saved"));
     }
 
+    /** It leaves the log waiting, so it comes last. */
     @Test
-    @Order(5)
+    @Order(Integer.MAX_VALUE)
     @KnownBug(value = "H13", failsWith = "why two regions with whole log disks save nothing")
     void theLogGoesOnAfterARegionIsLostAndTheOtherServersAreEmptied() throws IOException {
         cluster.local().kill(cluster.local().nodes());
