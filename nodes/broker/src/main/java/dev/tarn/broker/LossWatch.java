@@ -6,6 +6,7 @@ import dev.tarn.broker.LossFence.End;
 import dev.tarn.broker.Placement.Copy;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
 import dev.tarn.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -149,10 +150,12 @@ final class LossWatch implements AutoCloseable {
             atHand.add(KafkaLayout.brokerId(peer.getKey()));
         }
         Placement now = placement();
+        // Kafka may still count on a disk that is being rebuilt.
+        boolean whole = node.disk().stamp().getPhase() == DiskPhase.DISK_JOINED;
         return read.entrySet().stream()
                 .filter(at -> at.getValue() > ends.getOrDefault(at.getKey().toString(), 0L))
                 .flatMap(at -> now.partition(at.getKey()).stream())
-                .filter(copy -> now.isHolder(copy) || copy.holders().allMatch(atHand::contains))
+                .filter(copy -> (whole && now.isHolder(copy)) || copy.holders().allMatch(atHand::contains))
                 .map(Copy::partition)
                 .filter(partition -> !fence.holds(end(partition)))
                 .findFirst();
