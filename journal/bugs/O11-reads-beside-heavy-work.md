@@ -39,4 +39,5 @@ machines with several times more work than cores, where `OVERLOADED` is the righ
 **Left.** For its first 5 s a longer route still counts as a queue, and one that has grown by less than 500 ms holds a client to 128 reads at once. One caller's
 burst at a gateway can get other reads of that dataset refused. The four scenarios have not been run with the fixes.
 
-**Test.** Three cases of `OverloadTest`, one for each row, which all failed before.
+**Test.** Three cases of `OverloadTest`, one for each row, which all failed before. `aRouteThatHasJustGrownLongerCostsNoRead` shows the first 5 s,
+and is expected to fail: 287 of about 500 reads are refused.

@@ -4,6 +4,7 @@ import static dev.tarn.client.FakeCluster.keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -227,6 +228,19 @@ class OverloadTest {
 
         cluster.nodes("").forEach(node -> node.delayMs = 0);
         assertThat(p99UnderExcess()).as("beside a real queue").isLessThan(usualMs * 5 / 4);
+    }
+
+    @Test
+    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
+    void aRouteThatHasJustGrownLongerCostsNoRead() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        offer(100, 3);
+        assertThat(refusedInMs).isEmpty();
+        cluster.nodes("").forEach(node -> node.delayMs = 700);
+        offer(100, 5);
+        assertThat(refusedInMs.size())
+                .as("the reads that were refused while all servers were idle")
+                .isZero();
     }
 
     private long p99UnderExcess() {
