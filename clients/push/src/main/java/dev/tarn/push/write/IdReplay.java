@@ -33,10 +33,7 @@ public final class IdReplay {
     /** Also outlasts the writes that a stopped loader left on their way. */
     public static final Duration WAIT = Duration.ofMillis(Limits.ID_WINDOW_MS).plusSeconds(40);
 
-    public static final String WARNING = "These rows may have been written too long ago for their ids to tell repeats."
-            + " Waiting " + WAIT.toSeconds()
-            + " s, until the dataset has forgotten the recent ids too, so that all rows"
-            + " count again and in their order";
+    public static final String WARNING = warning(WAIT.toSeconds());
 
     /** When some changes were last sent. Of the answers for several, the highest holds. */
     public enum Sent {
@@ -59,6 +56,11 @@ public final class IdReplay {
         this.dataset = dataset;
         topic = Topic.stream(dataset);
         partitions = dataset.getSpec().getPartitions();
+    }
+
+    public static String warning(long seconds) {
+        return "These rows may have been written too long ago for their ids to tell repeats. Waiting " + seconds
+                + " s, until the dataset has forgotten the recent ids too, so that all rows count again and in their order";
     }
 
     /** Reads all that the log keeps of the changes' partitions. */

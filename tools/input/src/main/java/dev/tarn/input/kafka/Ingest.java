@@ -2,22 +2,16 @@ package dev.tarn.input.kafka;
 
 import static dev.tarn.client.TarnClient.await;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
-import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
-import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.WriteRules;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +21,6 @@ import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -102,9 +95,6 @@ public final class Ingest {
             long endsMs = sink.nowMs();
             Map<TopicPartition, Long> ends = consumer.endOffsets(topic.partitions(consumer));
             refuseUnaskedReplay(topic, consumer, ends);
-            if (options.rules.id() != null && dataset.getTakesIds() && replaysOldMessages(consumer, ends, endsMs)) {
-                outwaitIds(stop);
-            }
             TopicFeed feed = newFeed(topic, consumer, sink);
             while (!stop.getAsBoolean()) {
                 try {
@@ -135,32 +125,6 @@ public final class Ingest {
         }
     }
 
-    /** Whether the group starts anew or was moved, at a message whose id the dataset may have forgotten by its turn. */
-    private static boolean replaysOldMessages(
-            Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends, long nowMs) {
-        Map<TopicPartition, OffsetAndMetadata> committed =
-                Maps.filterValues(consumer.committed(ends.keySet()), Objects::nonNull);
-        Map<TopicPartition, Long> starts = committed.isEmpty()
-                ? consumer.beginningOffsets(ends.keySet())
-                : Maps.transformValues(
-                        Maps.filterValues(committed, offset -> offset.metadata().isEmpty()), OffsetAndMetadata::offset);
-        Map<TopicPartition, OffsetAndTimestamp> recent =
-                consumer.offsetsForTimes(Maps.toMap(starts.keySet(), source -> nowMs - Limits.ID_WINDOW_MS / 2));
-        return starts.entrySet().stream().anyMatch(start -> {
-            OffsetAndTimestamp first = recent.get(start.getKey());
-            return start.getValue() < (first == null ? ends.getOrDefault(start.getKey(), 0L) : first.offset());
-        });
-    }
-
-    /** Otherwise the old rows would count again, and the recent ones that replaced them be taken for repeats. */
-    private static void outwaitIds(BooleanSupplier stop) {
-        LOG.warn(IdReplay.WARNING);
-        Stopwatch waited = Stopwatch.createStarted();
-        while (!stop.getAsBoolean() && waited.elapsed().compareTo(IdReplay.WAIT) < 0) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-        }
-    }
-
     private TopicFeed newFeed(SourceTopic topic, Consumer<byte[], byte[]> consumer, DatasetSink sink) {
         Note.Ends ends = new Note.Ends(dataset.getSpec().getName(), dataset.getId(), topic.id());
         boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
@@ -173,6 +137,7 @@ public final class Ingest {
                         topic.feedName(),
                         ordered,
                         options.rules.id() != null,
+                        options.rules.id() != null && dataset.getTakesIds(),
                         BATCH_BYTES),
                 sink);
     }

@@ -26,6 +26,7 @@ final class Progress {
     private @Nullable End goal;
 
     private long pass;
+    private Note.@Nullable Replay replay;
     private OffsetAndMetadata read;
     private OffsetAndMetadata saved;
 
@@ -36,6 +37,16 @@ final class Progress {
         skipped = start.committed() ? read.offset() : null;
         caughtUpMs = note.caughtUpMs();
         pass = note.origin() != null ? note.origin().pass() : note.intent() != null ? NO_PASS : newPass();
+        replay = note.origin() == null ? null : note.origin().replay();
+    }
+
+    void startReplay(long end, long nowMs) {
+        replay = new Note.Replay(end, nowMs);
+    }
+
+    /** Null once it is all saved. */
+    Note.@Nullable Replay replay() {
+        return replay != null && saved.offset() < replay.end() ? replay : null;
     }
 
     /**

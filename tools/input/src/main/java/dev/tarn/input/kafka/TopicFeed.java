@@ -83,9 +83,17 @@ final class TopicFeed {
      * @param name differs from that of any other feed of the dataset
      * @param ordered whether a column decides which write wins
      * @param hasIds whether rows bring their own
+     * @param mayReplay whether the dataset may have had those ids before
      * @param batchBytes it polls until a batch has about so many
      */
-    record Settings(String topic, String source, String name, boolean ordered, boolean hasIds, long batchBytes) {}
+    record Settings(
+            String topic,
+            String source,
+            String name,
+            boolean ordered,
+            boolean hasIds,
+            boolean mayReplay,
+            long batchBytes) {}
 
     private final Consumer<byte[], byte[]> consumer;
     private final Group group;
@@ -104,6 +112,7 @@ final class TopicFeed {
     /** Partitions that were assigned, and whose notes have yet to be read. */
     private @Nullable Set<TopicPartition> arrived;
 
+    private ReplayHold hold = new ReplayHold();
     private boolean joined;
     private int batchMessages;
     private long batchBytes;
@@ -155,7 +164,10 @@ final class TopicFeed {
             }
         });
         mustReach.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue());
-        if (mustReach.isEmpty()) {
+        if (mustReach.isEmpty() && hold.holds(nowMs)) {
+            consumer.pause(assigned.keySet());
+            finish();
+        } else if (mustReach.isEmpty()) {
             consumer.resume(consumer.paused());
             save();
         } else {
@@ -208,6 +220,10 @@ final class TopicFeed {
         TopicPartition source = new TopicPartition(message.topic(), message.partition());
         List<Change> changes = sink.decode(message);
         Progress progress = progress(source);
+        Note.Replay replay = progress.replay();
+        if (replay != null) {
+            hold.add(message, replay);
+        }
         inBatch.add(source);
         progress.countMessage();
         batchMessages++;
@@ -241,8 +257,13 @@ final class TopicFeed {
     }
 
     private void readNotes(Set<TopicPartition> partitions) {
+        Map<TopicPartition, Long> ends = settings.mayReplay ? consumer.endOffsets(partitions) : Map.of();
+        long nowMs = sink.nowMs();
         group.starts(partitions).forEach((source, start) -> {
             Progress progress = new Progress(start);
+            if (start.note().equals(Note.NONE) && ends.containsKey(source)) {
+                progress.startReplay(ends.get(source), nowMs);
+            }
             assigned.put(source, progress);
             Intent intent = start.note().intent();
             if (intent != null) {
@@ -288,7 +309,7 @@ final class TopicFeed {
             long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
             long earlierUntilMs = sentUntilMs;
             firstSentMs = Math.min(firstSentMs, fromMs);
-            if (!group.commit(intent(untilMs))) {
+            if (hold.holds(sink.nowMs()) || !group.commit(intent(untilMs))) {
                 return false;
             }
             saved.clear();
@@ -341,6 +362,7 @@ final class TopicFeed {
 
     private void forgetBatch() {
         batch.clear();
+        hold = new ReplayHold();
         inBatch.clear();
         batchMessages = 0;
         batchBytes = 0;

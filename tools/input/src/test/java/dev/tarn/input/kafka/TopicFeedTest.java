@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +32,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +128,32 @@ class TopicFeedTest {
     }
 
     @Test
+    void aReplayThatIsResumedLateWritesNothingUntilAllIdsAreForgotten() {
+        List<Long> minutes = new ArrayList<>();
+        World world = new Events() {
+            boolean stopped;
+
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                minutes.add((nowMs - producedMs) / 60_000);
+            }
+
+            @Override
+            void mayCrash() {
+                if (!stopped && !minutes.isEmpty()) {
+                    stopped = true;
+                    nowMs += 7 * 60_000;
+                    throw new Crash();
+                }
+            }
+        };
+        world.mayReplay = true;
+        world.run();
+        assertThat(minutes.getFirst()).as("recent messages are repeats").isZero();
+        assertThat(minutes.stream().skip(1)).isNotEmpty().allMatch(minute -> minute >= 10);
+    }
+
+    @Test
     void aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut() {
         Events world = new Events();
         PARTITIONS.forEach(source -> world.commits.put(
@@ -134,7 +163,7 @@ class TopicFeedTest {
     }
 
     /** Each partition has one key, and rows with ids. Its second message is a tombstone. */
-    private static final class Events extends World {
+    private static class Events extends World {
         final Set<String> ids = new HashSet<>();
 
         Events() {
@@ -294,9 +323,11 @@ class TopicFeedTest {
         final boolean keepsWindows;
         final long skewMs;
         long nowMs = 1_000_000;
+        final long producedMs = nowMs;
         int stepsBack;
         String feedName = "feed";
         boolean hasIds;
+        boolean mayReplay;
 
         World(long seed, boolean keepsNotes, boolean keepsWindows) {
             this.random = new Random(seed);
@@ -313,9 +344,13 @@ class TopicFeedTest {
                     Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
                     // Each poll makes a batch.
                     TopicFeed feed = new TopicFeed(
-                            member, group, new TopicFeed.Settings("t", "source", feedName, false, hasIds, 0), this);
+                            member,
+                            group,
+                            new TopicFeed.Settings("t", "source", feedName, false, hasIds, mayReplay, 0),
+                            this);
                     do {
                         feed.step(ENDS, nowMs());
+                        nowMs += mayReplay ? 200 : 0;
                     } while (!feed.hasSaved(ENDS));
                     return;
                 } catch (Crash expected) {
@@ -439,7 +474,17 @@ class TopicFeedTest {
                         byte[] key = {key(source, offset)};
                         polled.get(source)
                                 .add(new ConsumerRecord<>(
-                                        "t", source.partition(), offset, key, Longs.toByteArray(offset)));
+                                        "t",
+                                        source.partition(),
+                                        offset,
+                                        producedMs,
+                                        TimestampType.CREATE_TIME,
+                                        0,
+                                        0,
+                                        key,
+                                        Longs.toByteArray(offset),
+                                        new RecordHeaders(),
+                                        Optional.empty()));
                     }
                     positions.put(source, to);
                 }
