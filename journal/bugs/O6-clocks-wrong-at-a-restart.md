@@ -26,4 +26,4 @@ behind, and is in doubt for 5 minutes. `clock.gz` has four new fields, and a ser
 **Test.** `TimekeepingTest.oneMachineThatStaysUpKeepsTheTimeThroughARestartWithWrongClocks` and
 `aCorrectionPutsAllTimesInDoubtSinceTheLogTookItsTimeFromTheClocks` fail without the fix. On real nodes the same restart now keeps all 30 values,
 and each log node shows `time in doubt`. `aServerThatStaysUpKeepsTheTimeThroughARestartOfAllTheLogsMachines` and
-`aMachineThatWasFrozenDoesNotTakeTheTimeBack` fail without their parts. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail.
+`aMachineThatWasFrozenDoesNotTakeTheTimeBack` fail without their parts. `clocksThatAreAheadAlikeWhenAllMachinesRestartAreDoubted` is expected to fail. With every log node's boot id changed and the servers up, the same restart keeps all 30 values too.
