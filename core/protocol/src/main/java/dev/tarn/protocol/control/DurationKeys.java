@@ -1,5 +1,8 @@
 package dev.tarn.protocol.control;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Found;
@@ -9,7 +12,27 @@ import dev.tarn.proto.Found;
  * partition, so a dataset keeps the one that it has. The state of 0.1.0 doesn't say so, and is marked wherever it turns up.
  */
 final class DurationKeys {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     private DurationKeys() {}
+
+    /** Whether a client of 0.1.0 would spell its keys otherwise than they are stored. */
+    static boolean speltAsText(Dataset dataset) {
+        int shown = PushSchemas.newestShown(dataset);
+        int id = shown > 0 ? shown : dataset.getSchemasCount();
+        if (dataset.getSpec().getCountsDurations() || id == 0 || !mentionsOne(dataset.getSchemas(id - 1))) {
+            return false;
+        }
+        try {
+            return Streams.stream(JSON.readTree(dataset.getSchemas(id - 1)).path("fields"))
+                    .filter(field -> dataset.getSpec()
+                            .getKeyColumnsList()
+                            .contains(field.path("name").asText()))
+                    .anyMatch(field -> mentionsOne(field.path("type").toString()));
+        } catch (JsonProcessingException onlyAvroReadsIt) {
+            return true;
+        }
+    }
 
     /** The state itself, unless it is in format 1 and lacks a mark. */
     static ClusterState marked(ClusterState state) {
@@ -36,9 +59,13 @@ final class DurationKeys {
         });
     }
 
-    /** By Tarn's logical types or Spark's. The mark means nothing to a dataset whose key has none. */
+    /** The mark means nothing to a dataset whose key has none. */
     private static boolean mayHaveOne(Dataset dataset) {
-        return dataset.getSchemasList().stream()
-                .anyMatch(schema -> schema.contains("\"duration-") || schema.contains("\"interval "));
+        return dataset.getSchemasList().stream().anyMatch(DurationKeys::mentionsOne);
+    }
+
+    /** By Tarn's logical types or Spark's. */
+    private static boolean mentionsOne(String schema) {
+        return schema.contains("\"duration-") || schema.contains("\"interval ");
     }
 }

@@ -12,7 +12,9 @@ final class FormatOneView {
     static ClusterState of(ClusterState state) {
         ClusterState.Builder view = state.toBuilder();
         state.getDatasetsMap().forEach((name, dataset) -> {
-            if (!dataset.getSpec().getOrderBy().isEmpty() || dataset.getSpec().getPlacingColumns() != 0) {
+            if (!dataset.getSpec().getOrderBy().isEmpty()
+                    || dataset.getSpec().getPlacingColumns() != 0
+                    || DurationKeys.speltAsText(dataset)) {
                 view.setPartial(true).removeDatasets(name);
             } else if (dataset.getPushesList().stream().anyMatch(FormatOneView::isLayer)) {
                 view.setPartial(true).putDatasets(name, withoutLayers(dataset));

@@ -9,8 +9,23 @@ import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.batch.BlockTotals;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FormatOneViewTest {
+    @ParameterizedTest
+    @CsvSource({"window, false, false", "window, true, true", "id, false, true"})
+    void aDatasetWhoseKeyHasADurationIsShownOnlyIfThatIsSpeltAsACount(String key, boolean counts, boolean shown) {
+        Dataset.Builder dataset = Dataset.newBuilder().addSchemas("""
+                {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "string"},
+                  {"name": "window", "type": ["null", {"type": "long", "logicalType": "duration-millis"}]}]}""");
+        dataset.getSpecBuilder().addKeyColumns(key).setCountsDurations(counts);
+        ClusterState state =
+                ClusterState.newBuilder().putDatasets("d", dataset.build()).build();
+
+        assertThat(FormatOneView.of(state).containsDatasets("d")).isEqualTo(shown);
+    }
+
     @Test
     void aCheckpointOverAPushFailsTheOldExportsCheckEvenIfItIsEmpty() {
         Manifest empty = Manifest.newBuilder()
