@@ -28,10 +28,17 @@ class LostVersionTest {
             }
             quiet.runFor(10_000);
 
-            assertThatThrownBy(() -> quiet.push(AsOf.NOW, 2_000)).hasStackTraceContaining("--confirm");
-            quiet.push(AsOf.NOW, 3_000, PushJob.Option.CONFIRM);
+            assertThatThrownBy(() -> push(quiet, 2_000)).hasStackTraceContaining("--confirm");
+            push(quiet, 3_000, PushJob.Option.CONFIRM);
             quiet.runFor(5_000);
             assertThat(quiet.read(1, ReadOptions.DEFAULT)).isEqualTo(3_000);
         });
+    }
+
+    /** Its seal waits 2 minutes for the replicas. */
+    private static void push(Quiet quiet, long stamp, PushJob.Option... options) {
+        Quiet.Written push = quiet.write(AsOf.NOW, stamp);
+        quiet.world.scheduler.await(180_000, "The seal", push.job().seal(push.tasks(), options));
+        quiet.await(push.job().awaitDone());
     }
 }

@@ -14,6 +14,7 @@ import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
+import dev.tarn.push.TaskResult;
 import dev.tarn.push.TaskWriter;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.verify.history.Change;
@@ -69,7 +70,7 @@ final class Quiet {
     }
 
     <T> T await(CompletableFuture<T> step) {
-        return world.scheduler.await(180_000, "A step", step);
+        return world.scheduler.await(120_000, "A step", step);
     }
 
     WriteResult tryPut(long key, long stamp, Session session) {
@@ -111,15 +112,23 @@ final class Quiet {
     }
 
     /** Of keys 0 to 7. */
-    void push(AsOf asOf, long stamp, PushJob.Option... options) {
+    void push(AsOf asOf, long stamp) {
+        Written push = write(asOf, stamp);
+        await(push.job.seal(push.tasks));
+        await(push.job.awaitDone());
+    }
+
+    record Written(PushJob job, List<TaskResult> tasks) {}
+
+    /** The same, up to its seal. */
+    Written write(AsOf asOf, long stamp) {
         PushJob job = await(PushJob.begin(client.tarn(), Rows.DATASET, asOf, 0));
         byte[] value = DatasetCodec.of(job.dataset()).values().fromJava(Rows.fields(stamp));
         TaskWriter writer = job.newTask(1 << 20);
         for (long key = 0; key < Rows.KEYS; key++) {
             await(writer.putAsync(Keys.bytes(key), value));
         }
-        await(job.seal(List.of(await(writer.finish())), options));
-        await(job.awaitDone());
+        return new Written(job, List.of(await(writer.finish())));
     }
 
     /** The log loses the partition's records from this offset on. */
