@@ -1,6 +1,9 @@
 package dev.tarn.records;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor.JavaType;
+import com.google.protobuf.Message;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldTotal;
@@ -8,6 +11,7 @@ import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.proto.StreamRecord;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +34,19 @@ final class RestoredDeltas {
 
     static void validate(Delta delta, DatasetCodec codec) {
         require(delta.getHidesBase() || !delta.hasRow());
+        require(codec.isOrdered() || !(delta.hasOrder() || delta.hasDeletedOrder()));
+        requireKnownFields(delta);
         delta.getSchemaIdsList().forEach(codec.schemas()::value);
-        asWrites(delta).forEach(write -> StreamRecords.validate(write, codec, Origin.SAVED));
+        List<StreamRecord> writes = asWrites(delta);
+        writes.forEach(write -> StreamRecords.validate(write, codec, Origin.SAVED));
+        // A replica files each change under its field's first name, which may be far longer.
+        long columnBytes = writes.stream()
+                .map(StreamRecords::fields)
+                .flatMap(fields -> fields.getFieldsMap().keySet().stream()
+                        .map(name -> codec.updates().column(fields.getSchemaId(), name)))
+                .mapToLong(Utf8::encodedLength)
+                .sum();
+        Limits.check("The size in bytes of a restored key's column names", columnBytes, Limits.VALUE_BYTES);
         for (FieldChange change : delta.getChangesList()) {
             for (FieldTotal total : change.getTotalsList()) {
                 require(total.hasWhole()
@@ -41,6 +56,17 @@ final class RestoredDeltas {
                 require(total.getIntFloor() >>> Integer.SIZE == 0 && total.getIntCeiling() >>> Integer.SIZE == 0);
             }
         }
+    }
+
+    /** A replica would keep the others in the key's delta, whose size is limited. */
+    private static void requireKnownFields(Message message) {
+        require(message.getUnknownFields().asMap().isEmpty());
+        message.getAllFields().forEach((field, value) -> {
+            if (field.getJavaType() == JavaType.MESSAGE) {
+                (field.isRepeated() ? (List<?>) value : List.of(value))
+                        .forEach(inner -> requireKnownFields((Message) inner));
+            }
+        });
     }
 
     private static List<StreamRecord> asWrites(Delta delta) {

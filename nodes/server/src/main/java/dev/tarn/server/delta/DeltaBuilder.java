@@ -6,7 +6,9 @@ import dev.tarn.proto.FieldTotal;
 import dev.tarn.proto.StoredWrite;
 import dev.tarn.records.Totals;
 import dev.tarn.store.StoredWrites;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
@@ -61,10 +63,10 @@ final class DeltaBuilder {
     boolean apply(StoredWrite stored) {
         Delta write = stored.getDelta();
         if (stored.hasRestoredBy()) {
-            head = head.toBuilder()
-                    .mergeFrom(write.toBuilder().clearChanges().build())
-                    .setOffset(write.getOffset())
-                    .build();
+            Delta.Builder merged = head.toBuilder()
+                    .mergeFrom(write.toBuilder().clearChanges().clearSchemaIds().build());
+            addSchemaIds(merged, write.getSchemaIdsList());
+            head = merged.setOffset(write.getOffset()).build();
             write.getChangesList().forEach(this::apply);
             return true;
         }
@@ -99,17 +101,21 @@ final class DeltaBuilder {
         } else if (write.hasRow() && !write.hasExpiresAtMs()) {
             next.clearDeletedOrder();
         }
-        for (int schemaId : Deltas.schemaIds(write.getChangesList())) {
-            if (!next.getSchemaIdsList().contains(schemaId)) {
-                next.addSchemaIds(schemaId);
-            }
-        }
+        addSchemaIds(next, Deltas.schemaIds(write.getChangesList()));
         if (write.hasExpiresAtMs()) {
             next.setExpiresAtMs(write.getExpiresAtMs());
         }
         head = next.build();
         write.getChangesList().forEach(this::apply);
         return true;
+    }
+
+    private static void addSchemaIds(Delta.Builder delta, Collection<Integer> ids) {
+        for (int id : new LinkedHashSet<>(ids)) {
+            if (!delta.getSchemaIdsList().contains(id)) {
+                delta.addSchemaIds(id);
+            }
+        }
     }
 
     Delta build() {
