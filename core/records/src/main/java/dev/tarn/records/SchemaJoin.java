@@ -26,7 +26,7 @@ public final class SchemaJoin {
             SchemaRules.checkEvolution(schemas.value(id), id, value);
             new RenameRules(name -> false, new JoinedFields()).check(schemas.value(id), value);
         }
-        return schemas.distinct(text);
+        return schemas.evolution().distinct(text);
     }
 
     /** A field that has been removed stays so, as it does under a push that brings no schema. */

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,6 +42,7 @@ public final class Schemas {
     /** Those of pushes that have not got through. A new schema must fit them too, but nothing else uses them. */
     private final Set<Integer> unshown;
 
+    private final Evolution evolution;
     private final boolean newestOnly;
     private final PerSchema<Parsed> parsed;
     private final PerSchema<Long> fingerprints;
@@ -51,7 +51,6 @@ public final class Schemas {
 
     private final Supplier<Integer> currentId =
             Suppliers.memoize(() -> usableIds().findFirst().orElse(0));
-    private final Supplier<Set<String>> fieldNames = Suppliers.memoize(this::allFieldNames);
     private final Supplier<Integer> firstAliasedId = Suppliers.memoize(this::findFirstAliased);
     private final PerSchema<Map<String, String>> firstNames;
     private final PerSchema<Lineage> lineages;
@@ -65,6 +64,7 @@ public final class Schemas {
         texts = registered;
         this.unshown = Set.copyOf(unshown);
         this.newestOnly = newestOnly;
+        evolution = new Evolution(this, texts, orderBy);
         parsed = new PerSchema<>(texts.size(), this::load);
         fingerprints =
                 new PerSchema<>(texts.size(), id -> KeyHash.of(texts.get(id - 1).getBytes(UTF_8)));
@@ -139,34 +139,7 @@ public final class Schemas {
      * there and keep their types, and it must both read and be read by each earlier schema.
      */
     public void checkNext(String text) {
-        refuseBytes();
-        SchemaRules.checkRoom(texts, text);
-        Schema next = parse(text);
-        SchemaRules.checkNew(next);
-        SchemaRules.checkKey(keyColumns, next, currentId() == 0 ? next : newestRow());
-        Schema value = withoutKey(next);
-        if (!orderBy.isEmpty()) {
-            OrderColumn.check(value, orderBy);
-        }
-        if (currentId() == 0) {
-            // No row of a first push that isn't served can be read under it, unless that push joins it.
-            return;
-        }
-        JoinedFields joined = new JoinedFields();
-        parsableIds().forEach(id -> {
-            checkAgainst(id, value, later -> SchemaRules.checkEvolution(value(id), id, later));
-            checkAgainst(
-                    id,
-                    value,
-                    later -> new RenameRules(name -> fieldNames.get().contains(name), joined).check(value(id), later));
-        });
-    }
-
-    /** An earlier release had looser rules. A schema that the newest already breaks one with can't be held to it. */
-    private void checkAgainst(int id, Schema next, Consumer<Schema> rule) {
-        if (!passes(() -> rule.accept(next)) && (id == currentId() || passes(() -> rule.accept(newestValue())))) {
-            rule.accept(next);
-        }
+        evolution.checkNext(text);
     }
 
     /**
@@ -174,21 +147,7 @@ public final class Schemas {
      * so an earlier schema comes back with a space added.
      */
     public String asNewest(String text) {
-        for (int id : List.of(texts.size(), currentId())) {
-            if (id > 0 && texts.get(id - 1).strip().equals(text.strip())) {
-                return texts.get(id - 1);
-            }
-        }
-        return distinct(text);
-    }
-
-    String distinct(String text) {
-        Set<String> taken = Set.copyOf(texts);
-        StringBuilder distinct = new StringBuilder(text);
-        while (taken.contains(distinct.toString())) {
-            distinct.append(' ');
-        }
-        return distinct.toString();
+        return evolution.asNewest(text);
     }
 
     /**
@@ -201,33 +160,21 @@ public final class Schemas {
 
     /**
      * The schema to register for an input that {@link #find} has none for: the newest schema plus the input's new
-     * fields, made nullable if they have no default. Throws, with the field's name, if that doesn't hold the input.
+     * fields, made nullable if they have no default. Throws, with the field's name, if that doesn't hold the input, or would bring back a field that was removed.
      */
     public String evolve(Schema input) {
-        refuseBytes();
-        SchemaRules.checkShape(input);
-        for (String column : keyColumns) {
-            if (Names.find(input, column) == null) {
-                throw Misfit.unknownField(input, column);
-            }
-        }
-        Schema next = currentId() == 0 ? SchemaMerger.first(input, keyColumns) : SchemaMerger.merge(newestRow(), input);
-        Conversion.checkFields(input, next, keyColumns);
-        String text = asNewest(next.toString());
-        checkNext(text);
-        return text;
+        return evolution.evolve(input);
     }
 
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */
     public void requireShown(Schema input) {
-        if (currentId() != 0 && !holds(currentId(), input)) {
-            usableIds()
-                    .skip(1)
-                    .forEach(id -> Conversion.findRemoved(input, row(id), newestRow())
-                            .ifPresent(path -> {
-                                throw Misfit.removed(path);
-                            }));
-        }
+        evolution.findRemoved(input).ifPresent(path -> {
+            throw Misfit.removed(path);
+        });
+    }
+
+    Evolution evolution() {
+        return evolution;
     }
 
     boolean isBytes() {
@@ -391,11 +338,11 @@ public final class Schemas {
         return usableIds().filter(id -> holds(id, input)).findFirst();
     }
 
-    private boolean holds(int id, Schema input) {
+    boolean holds(int id, Schema input) {
         return passes(() -> Conversion.checkFields(input, row(id), keyColumns));
     }
 
-    private static boolean passes(Runnable check) {
+    static boolean passes(Runnable check) {
         try {
             check.run();
             return true;
@@ -404,20 +351,12 @@ public final class Schemas {
         }
     }
 
-    private Set<String> allFieldNames() {
-        return parsableIds()
-                .boxed()
-                .flatMap(id -> Types.allFields(value(id)).stream())
-                .map(Schema.Field::name)
-                .collect(toSet());
-    }
-
     /** Newest first, and parsed only as far as the stream is read. */
     IntStream usableIds() {
         return parsableIds().filter(id -> !unshown.contains(id));
     }
 
-    private IntStream parsableIds() {
+    IntStream parsableIds() {
         return IntStream.iterate(texts.size(), id -> id >= 1, id -> id - 1).filter(this::isUsable);
     }
 
@@ -455,7 +394,7 @@ public final class Schemas {
         return new Parsed(row, Types.select(row, name -> !registered.keyColumns.contains(name)));
     }
 
-    private void refuseBytes() {
+    void refuseBytes() {
         if (isBytes()) {
             throw new Misfit("Dataset " + dataset + " holds opaque bytes, which have no schema and no fields");
         }

@@ -37,6 +37,16 @@ class SchemaHistoryTest {
     }
 
     @Test
+    void anInputThatNeedsANewSchemaBringsBackNoRemovedField() {
+        String secret = "ssn ['null','string']";
+        String later = "later ['null','long']";
+        Schemas schemas = codec(row(secret), row(later)).schemas();
+        for (String other : List.of(later, "new ['null','long']")) {
+            assertRefused(() -> schemas.evolve(Schemas.parse(row(secret, other))), "'ssn' was removed");
+        }
+    }
+
+    @Test
     void aRecordThatIsUsedTwiceCanGainAFieldInOnePlace() {
         Schema input = Schemas.parse(row("first [" + VIEW + "," + record("Order", "cents 'long'", "tax 'int'") + "]"));
         assertThat(text(codec(EVENTS, codec(EVENTS).schemas().evolve(input)), encode(codec(EVENTS), TWO_ORDERS)))
