@@ -18,12 +18,22 @@ checked again. Checks take at most half of the places for commands.
 
 ## A record that makes a replica throw
 
-**Not reproduced.** No such record is known. Replicas skip and count those that are malformed. `OddRecordsTest` spoils sound records of every
-kind, field by field and byte by byte, and takes them through the screen, the fold, reads, compaction and checkpoints. None of 1.2
-million threw. With the check of appended items taken out, each of its four seeds fails. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files with
-an honest lag.
+**How it showed.** `OddRecordsTest` spoils sound records of every kind, field by field and byte by byte, and takes them through the
+screen, the fold, reads, compaction, checkpoints, exports and backups. No plain write threw. Four pieces of a restore did, which any
+writer could append: repeated schema ids, unknown fields, and many changes to a field with a long earlier name each outgrew an entry
+and stopped the replica; and an order in a dataset without one failed every export. They were shown on stores, not on a cluster.
 
-**Why it stays so.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
+**Fix.** A delta lists each schema once, and the other three are malformed, and so skipped and counted.
+
+**Cost.** A restore's records are checked once more. It was not timed.
+
+**Test.** Those four failed before. 400,000 records of 200 seeds then passed. With the check of appended items taken out, each of the
+first form's four seeds failed. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files
+with an honest lag.
+
+**Not tried.** By the code, sound writes can outgrow an entry too, if one key has thousands of fields whose names are near their limit.
+
+**Why the halt stays.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
 The way out is a release that mends the bug.
 
 ## A log node died at the limit of mappings

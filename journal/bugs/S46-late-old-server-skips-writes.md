@@ -17,4 +17,5 @@ its saved state can lag behind what it skipped.
 **Cost.** A server or embedded reader that is upgraded late fetches all its streams again, whether or not it skipped anything. While it
 still runs 0.2.0, this release can't change what it answers.
 
-**Test.** `RefetchTest.butNotOneWhoseServerWasUpgradedAfterTheClusterAndNoReadSeesIt`.
+**Test.** `RefetchTest.butNotOneWhoseServerWasUpgradedAfterTheClusterAndNoReadSeesIt`, which fails without it.
+The script shows nothing.

@@ -24,15 +24,17 @@ a difference adds what `/proc/uptime` has gained.
 | Count every gain of the wall clock | A step forward would end requests early, and a call that spanned it would claim to be fresh until that far in the future. It is the fallback where there is no uptime |
 
 **No fix.** A hypervisor can stop all of a guest's clocks. The guest then can't know, and its lag lacks the pause until it next
-hears of the log. Forward doesn't depend on it. A token that 0.2.0 shortened names no positions, so it takes only answers with
-under 15 s of lag, the age of what it left out.
+hears of the log. Only asking the log in each read would tell, and reads must outlast the log. Forward doesn't depend on it, but for a
+token that 0.2.0 shortened. That names no positions, so it takes only answers with under 15 s of lag, the age of what it left out.
+It is thus right whenever lag is, and the one other choice would be to end all such sessions at the upgrade.
 
 **Cost.** Up to 1 kB a second in the control log, and up to 9 bytes for each partition in the state. A second clock is read with
 each time; that was not measured. Writes stay in a token for about 30 s, not 20. Earlier clients refuse the new tokens, and
 `accept-loss` ends the sessions that have one.
 
 **Test.** `LargeTokenTest.aReplicaThatLacksWhatTheTokenLeavesOutNeverAnswersItWhateverLagItClaims`, whose case without lag
-was the expected failure; `HorizonTest`; and `ElapsedClockTest`, with stand-in clocks.
+was the expected failure; `HorizonTest`; and `ElapsedClockTest`, with stand-in clocks. The last two fail if the horizon never moves,
+or if the clock counts no suspension.
 Both scripts no longer show it.
 
 **Elsewhere.** `tarn export` measured its lag by the same clock. `ArchitectureTest` keeps that out; no export was run across a

@@ -11,8 +11,12 @@ schemas mention a duration, wherever that state comes from. The record that ends
 can be given in either spelling.
 
 **What can't be mended.** In a cluster that 0.2.0 has taken to format 2, a dataset may have keys of both spellings, in different
-partitions and with no common order, and nothing records which client wrote what. It keeps the spelling of 0.2.0, so that nothing
-disappears which that release showed. Its older rows need a new push, as the changelog says.
+partitions. Falling back to the old spelling would need to know whether the new one was ever deleted. But 0.2.0 takes that for the delete
+of an absent key, which its next checkpoint drops and the trim then erases. On the real releases, two checkpoints after such a delete,
+no base or checkpoint had a trace of it, and all had the old row. So a row that must show and one that must not are stored alike, and
+no rule can be right for both. The dataset keeps the spelling of 0.2.0, so that nothing changes which that release showed.
+
+An export to Avro failed on the old keys. It now has their rows, and a push of it brings them back, as that run showed too.
 
 **Options.** Reading both spellings is no cure for merges. Taking the logical type out of the schema would change the fingerprint
 that stream records bear.
@@ -26,4 +30,5 @@ passed, since it read before the format had changed. Only its export, which it d
 `IdentityTest.aDatasetOfFormatOneKeepsTheSpellingOfItsDurations`.
 A copy of the tester's script that waits for the format to change, and judges the export too, passes.
 
-For what is left, `ReleasedKeysTest.itsRowsFromTheFirstReleaseAreStillFound` is expected to fail.
+For what is left, `ReleasedKeysTest.itsRowsFromTheFirstReleaseAreStillFound` is expected to fail. The
+export's case there fails without its fix.

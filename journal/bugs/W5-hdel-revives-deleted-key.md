@@ -26,5 +26,6 @@ stops before the first such record, with a growing lag. Its count can still be t
 **A row that is too large to read** made that read, and so the command, fail with `TOO_LARGE`. Its fields are now counted one by
 one, and one that is itself too large has a value. `RedisAnswersTest.theFieldsOfARowThatIsTooLargeToReadCanBeCleared` shows it.
 
-**Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted`, which was expected to fail before; `ConditionalSetsTest`; and
+**Test.** `RedisAnswersTest.clearingAFieldLeavesADeletedKeyDeleted`, which was expected to fail before; `ConditionalSetsTest`, which fails
+with the condition or the end of the run taken out; and
 such sets among `StreamModelTest`'s writes. Neither `hdel_revives_deleted_key.py` nor `hdel_is_lost_on_started_row.py` shows it any more.

@@ -8,4 +8,4 @@
 
 **Fix.** They hear of a new schema too.
 
-**Test.** A case in the simulation's `EmbeddedTest`, which was not run without the fix.
+**Test.** A case in the simulation's `EmbeddedTest`, which fails with the fix taken out.

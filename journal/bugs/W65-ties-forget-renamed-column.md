@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TiesTest.theSecondColumnIsFoundUnderAnEarlierName`.
+**Test.** `TiesTest.theSecondColumnIsFoundUnderAnEarlierName`, which fails without it. The script shows nothing.

@@ -31,7 +31,7 @@ cut. A version is its base and the writes from its cut on, and only so can a pus
 
 **A lost version.** If both the log and all servers had lost the served version, every push failed, and the dataset had to be made
 anew. While the log's fault is recorded, a confirmed push now goes on without the deletes that no replica gave in those 2 minutes.
-The refusal says so. `LostVersionTest` shows it.
+The refusal says so. `LostVersionTest` fails without that.
 
 **Test.** `MergedRowsTest.aPushRevivesNoDeletedKeyByAnOlderPut`, whose first part failed before, and
 `BackupIT.anOrderedDeleteOutlastsPushesAndTheirBackup`.
