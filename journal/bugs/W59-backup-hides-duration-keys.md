@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `BackupIT.aBackupWhoseKeysAreSpeltAsInTheFirstReleaseFitsNoOtherDataset`.
+**Test.** `BackupIT.aBackupWhoseKeysAreSpeltAsInTheFirstReleaseFitsNoOtherDataset`, which fails with the fix taken out.

@@ -13,4 +13,4 @@ removed column's old values again. The same row as JSON was refused.
 
 **Cost.** A writer of a removed column must drop it before it adds one, and `--confirm` no longer lets such a push through.
 
-**Test.** `SchemaHistoryTest.anInputThatNeedsANewSchemaBringsBackNoRemovedField`.
+**Test.** `SchemaHistoryTest.anInputThatNeedsANewSchemaBringsBackNoRemovedField`, which fails without it. The script shows nothing.

@@ -11,4 +11,4 @@ and what it wrote was absent for all others.
 
 **Cost.** Its requests for such a dataset fail.
 
-**Test.** A case of `FormatOneViewTest`.
+**Test.** A case of `FormatOneViewTest`, which fails without it. The script's write is now refused, so it can't set up.

@@ -42,7 +42,7 @@ class SchemaHistoryTest {
         String later = "later ['null','long']";
         Schemas schemas = codec(row(secret), row(later)).schemas();
         for (String other : List.of(later, "new ['null','long']")) {
-            assertRefused(() -> schemas.evolve(Schemas.parse(row(secret, other))), "'ssn' was removed");
+            assertRefused(() -> schemas.evolve(Schemas.parse(row(secret, other))), "'ssn'", "was removed");
         }
     }
 
