@@ -6,12 +6,13 @@
 
 **Cause.** Projections and scores knew only the newest schema. [H55](H55-old-name-in-projections.md) had mended that for renames alone.
 
-**Fix.** They go by the newest schema that has all the names, and so give what a client with that schema reads. Redis's hash commands still
+**Fix.** Each field goes by the newest schema that has it. Redis's hash commands still
 give nil, as `HGETALL` leaves the field out.
 
-**Options.** A fallback in Feast would have left Java, HTTP and Python as they were.
+**Options.** A fallback in Feast would have left Java, HTTP and Python as they were. The first fix took one schema for all the names. A tester, a
+model, showed that the other fields then lost their later types, symbols and nested fields.
 
-**Cost.** A read that names a removed field and a later one is still refused, and so is any by a server of an earlier release.
+**Cost.** A server of an earlier release still refuses such a read.
 
-**Test.** `ViewTest.aRemovedFieldIsReadAndScoredAsAnOldClientReadsIt`, and
+**Test.** `ViewTest.aRemovedFieldIsReadAndScoredAsAnOldClientReadsIt`, `theFieldsBesideARemovedOneKeepTheirNewestTypes`, and
 `RedisAnswersTest.aRemovedFieldIsNilAsItIsLeftOutOfTheHash` for what must stay.

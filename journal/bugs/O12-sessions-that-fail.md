@@ -19,7 +19,7 @@ write is acknowledged. So the gateway's writes now wait for a replica, as those 
 HTTP answer has a token in any case. Java's `Session.implicit()` stays, for a caller who chooses it.
 
 **Cost.** Each HTTP write, and each turn of a pipeline, waits for one fetch from the log. Writes to a partition within 10 ms share one
-get, which counts against a read quota. If no replica answers, a write takes 500 ms and an append more.
+get. At first that used up a read quota, as a tester, a model, showed; servers now count no key for it (`QuotasTest`). If no replica answers, a write takes 500 ms and an append more.
 
 **Test.** `UnaskedSessionsTest` shows that the gateway's sessions wait, and `WriteTest.aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped`
 that such a session reads on. They replace the expected failure, which used `Session.implicit()` in the gateway's place.

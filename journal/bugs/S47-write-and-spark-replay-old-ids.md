@@ -14,11 +14,13 @@ ids, it waits until those are forgotten.
 duplicate, and the two need opposite answers. For the same reason a loader can't leave out rows that a later one replaces. Leaving out
 all that the log has would drop a daily file that uses its ids again.
 
+A first fix passed over files that have each key once, but a tester, a model, showed that the next file may hold the recent rows.
+
 **What has no fix.** Only the log knows an id after 10 minutes. Without the read right, or after a trim, `tarn write` can't tell such a replay
 from new rows, and waiting on each run would make it useless. Spark starts seldom, so it waits. A rerun that starts in time but is
 much slower than the first run can still count an addition twice.
 
-**Cost.** A pipe with ids, or a file that has a key twice, first reads what the log keeps of one partition. A new query reads all of the
+**Cost.** A `write` with ids that does more than add first reads what the log keeps of one partition. A new query reads all of the
 stream once. Neither was timed. A long replay waits 11 minutes, and its additions count again.
 
 **Test.** `IdReplayIT`, and `BatchNotesTest.aQueryStartsAnewUntilItsFirstAttemptAndAfterARepair`. No test in CI has Spark wait.

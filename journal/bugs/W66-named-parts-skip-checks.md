@@ -7,7 +7,7 @@ file, half of a running job, and a Delta table's removed rows.
 
 **Cause.** Those checks ran only while a folder was listed.
 
-**Fix.** A push checks the folder of any numbered file, and of any two files that are named. Each file is held against its `.crc` file.
+**Fix.** A push checks the folder of any numbered file, and of any two files that are named, up through `name=value` folders. Each file is held against its `.crc` file.
 
 **Cost.** To push some such files on purpose takes `--confirm`.
 

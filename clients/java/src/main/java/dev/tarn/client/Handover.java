@@ -32,7 +32,7 @@ final class Handover {
     /** Writes to a partition within this time share one question. A leader's fetch mostly takes longer. */
     private static final int GATHER_MS = 10;
 
-    private static final int REPLICA_WAIT_MS = 500;
+    private static final int REPLICA_WAIT_MS = GetRequest.HANDOVER_WAIT_MS;
 
     private record Place(String name, long datasetId, int partition, KeyPlacement placement) {}
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,21 +26,26 @@ final class Projection implements ViewFunction {
         }
     }
 
-    private final Schemas schemas;
-    private final int shownId;
-    /** By each field's name in the shown schema, the one that was asked for, which may be an earlier one. */
-    private final Map<String, String> names = new HashMap<>();
+    /** A field as the newest schema that has it defines it, and the name that was asked for, which may be an earlier one. */
+    private record Asked(String name, int schemaId, Schema.Field field) {}
 
+    private final Schemas schemas;
+    /** By the field's own name. */
+    private final Map<String, Asked> asked = new HashMap<>();
+
+    private final Set<Integer> askedIds = new HashSet<>();
     private final PerSchema<Layout> layouts;
 
     Projection(Schemas schemas, Collection<String> names) {
         this.schemas = schemas;
-        shownId = schemas.newestShowing(names);
-        schemas.value(shownId);
+        schemas.newestValue();
         for (String name : Set.copyOf(names)) {
-            if (this.names.put(schemas.shownField(shownId, name).name(), name) != null) {
+            int id = schemas.newestShowing(name);
+            Schema.Field field = schemas.shownField(id, name);
+            if (asked.put(field.name(), new Asked(name, id, field)) != null) {
                 throw Misfit.givenTwice(name);
             }
+            askedIds.add(id);
         }
         layouts = new PerSchema<>(schemas.newestId(), this::layout);
     }
@@ -49,23 +55,23 @@ final class Projection implements ViewFunction {
         return layouts.get(id).fields;
     }
 
-    /** Of the records that results are read as. */
+    /** Of the records that results are read as. Removed fields come last. */
     Schema schema() {
-        Schema shown = schemas.value(shownId);
+        Schema newest = schemas.newestValue();
         return Types.record(
-                shown.getFullName(),
-                shown.getDoc(),
-                () -> shown.getFields().stream()
-                        .filter(field -> names.containsKey(field.name()))
-                        .map(this::asAsked)
+                newest.getFullName(),
+                newest.getDoc(),
+                () -> asked.values().stream()
+                        .sorted(Comparator.<Asked>comparingInt(one -> -one.schemaId)
+                                .thenComparingInt(one -> one.field.pos()))
+                        .map(Projection::asAsked)
                         .toList());
     }
 
-    private Schema.Field asAsked(Schema.Field field) {
-        String name = Objects.requireNonNull(names.get(field.name()));
-        return name.equals(field.name())
-                ? new Schema.Field(field, field.schema())
-                : SchemaMerger.renamed(field, name, field.schema());
+    private static Schema.Field asAsked(Asked one) {
+        return one.name.equals(one.field.name())
+                ? new Schema.Field(one.field, one.field.schema())
+                : SchemaMerger.renamed(one.field, one.name, one.field.schema());
     }
 
     @Override
@@ -106,20 +112,16 @@ final class Projection implements ViewFunction {
     private Layout layout(int id) {
         List<Schema.Field> fields = new ArrayList<>();
         boolean hasRenamed = false;
-        for (String name : names.values()) {
-            Schema.Field field = schemas.value(id).getField(name);
+        for (Asked one : asked.values()) {
+            Schema.Field field = schemas.value(id).getField(one.name);
             if (field != null) {
                 fields.add(field);
             } else {
-                hasRenamed |= toShown(id).to(schemas.shownField(shownId, name)) != null;
+                hasRenamed |= schemas.resolution(id, one.schemaId).to(one.field) != null;
             }
         }
         fields.sort(Comparator.comparingInt(Schema.Field::pos));
         return new Layout(fields, hasRenamed);
-    }
-
-    private RecordResolution toShown(int id) {
-        return schemas.resolution(id, shownId);
     }
 
     private byte[] project(int id, int firstField, Cursor in) {
@@ -138,11 +140,11 @@ final class Projection implements ViewFunction {
 
     private byte[] projectCells(int id, Cursor in) {
         List<Cell> wanted = MixedRows.read(schemas, id, schemas.value(id).getFields(), in).stream()
-                .filter(cell -> {
-                    RecordResolution.Link link =
-                            toShown(cell.last().schemaId()).from(cell.last().field());
-                    return link != null && names.containsKey(link.to().name());
-                })
+                .filter(cell -> askedIds.stream().anyMatch(askedId -> {
+                    RecordResolution.Link link = schemas.resolution(cell.last().schemaId(), askedId)
+                            .from(cell.last().field());
+                    return link != null && asked.containsKey(link.to().name());
+                }))
                 .toList();
         return Objects.requireNonNull(MixedRows.write(schemas, id, fields(id), wanted, true));
     }

@@ -272,10 +272,10 @@ public final class Schemas {
         return field;
     }
 
-    /** The newest schema that has all the fields that a reader names, so that it outlasts the removal of one. */
-    int newestShowing(Collection<String> names) {
+    /** The newest schema that has a field which a reader names, so that the reader outlasts its removal. */
+    int newestShowing(String name) {
         return usableIds()
-                .filter(id -> names.stream().allMatch(name -> Names.byNameOrAlias(value(id), name) != null))
+                .filter(id -> Names.byNameOrAlias(value(id), name) != null)
                 .findFirst()
                 .orElse(currentId());
     }

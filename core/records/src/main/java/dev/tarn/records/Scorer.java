@@ -29,7 +29,7 @@ final class Scorer implements ViewFunction {
     Scorer(Schemas schemas, View.Score score, FloatMath math) {
         this.schemas = schemas;
         this.math = math;
-        shownId = schemas.newestShowing(List.of(score.field()));
+        shownId = schemas.newestShowing(score.field());
         field = schemas.shownField(shownId, score.field());
         query = new double[score.query().length];
         cosine = score.metric() == View.Metric.COSINE;

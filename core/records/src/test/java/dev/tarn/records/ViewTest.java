@@ -70,7 +70,7 @@ class ViewTest {
         List<String> asked = List.of("n", "v");
         View score = new View.Score("v", View.Metric.DOT, new float[] {3});
 
-        Map.of(stored, "{'v':[2.0],'n':1}", updated, "{'v':[2.0],'n':5}", encode(codec, "{'n':3}"), "{'v':null,'n':3}")
+        Map.of(stored, "{'n':1,'v':[2.0]}", updated, "{'n':5,'v':[2.0]}", encode(codec, "{'n':3}"), "{'n':3,'v':null}")
                 .forEach((value, expected) -> {
                     byte[] projected = codec.view(new View.Fields(asked)).apply(direct(value));
                     assertThat(text(codec.values().reader(asked), projected)).isEqualTo(expected);
@@ -79,7 +79,15 @@ class ViewTest {
             assertThat(codec.view(score).apply(direct(value)))
                     .isEqualTo(old.view(score).apply(direct(stored)));
         }
-        assertRefused(() -> codec.view(new View.Fields(List.of("v", "later"))), "'v' is not in the schema");
+    }
+
+    @Test
+    void theFieldsBesideARemovedOneKeepTheirNewestTypes() {
+        DatasetCodec codec =
+                codec(row("old ['null','int']", "score 'null'"), row("score ['null','int']", "later ['null','int']"));
+        List<String> asked = List.of("old", "score", "later");
+        byte[] projected = codec.view(new View.Fields(asked)).apply(direct(encode(codec, "{'score':7,'later':8}")));
+        assertThat(text(codec.values().reader(asked), projected)).isEqualTo("{'score':7,'later':8,'old':null}");
     }
 
     @ParameterizedTest

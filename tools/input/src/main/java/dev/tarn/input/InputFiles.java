@@ -134,8 +134,13 @@ public final class InputFiles implements AutoCloseable {
                 .asMap()
                 .forEach((folder, named) -> {
                     if (named.size() > 1 || named.stream().anyMatch(Shards::isNumbered)) {
-                        Folders.requireFinished(folder);
-                        below.putAll(folder, named);
+                        // A partitioned job keeps its markers above the name=value folders.
+                        for (Path job = folder; job != null; job = Shards.isPartition(job) ? job.getParent() : null) {
+                            if (!below.containsKey(job)) {
+                                Folders.requireFinished(job);
+                            }
+                            below.putAll(job, named);
+                        }
                     }
                 });
         below.asMap().forEach(Manifests::requireAll);

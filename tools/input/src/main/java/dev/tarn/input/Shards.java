@@ -104,7 +104,7 @@ final class Shards {
         }
     }
 
-    private static boolean isPartition(@Nullable Path folder) {
+    static boolean isPartition(@Nullable Path folder) {
         return folder != null && String.valueOf(folder.getFileName()).contains("=");
     }
 

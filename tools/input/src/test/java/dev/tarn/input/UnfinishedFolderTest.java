@@ -119,6 +119,14 @@ class UnfinishedFolderTest {
     }
 
     @Test
+    void partsOfPartitionsAreCheckedAsTheirJobsFolderIs() throws IOException {
+        rows("day=1/hour=1/part-00000.csv");
+        write("_temporary/0/part-00001.csv", "");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), written, null, null))
+                .hasMessageContaining("has not finished");
+    }
+
+    @Test
     void aCommitThatListsThePartsShowsAHoleToBeHarmless() throws IOException {
         rows("part-00000-tid-2-a.csv", "part-00002-tid-2-a.csv");
         write("_committed_2", "{\"added\":[\"part-00000-tid-2-a.csv\",\"part-00002-tid-2-a.csv\"]}");

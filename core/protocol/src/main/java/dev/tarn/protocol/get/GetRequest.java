@@ -31,6 +31,9 @@ public record GetRequest(
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
 
+    /** Only a writer's question whether a replica has its write waits so long. Its one key is no read of a user's. */
+    public static final int HANDOVER_WAIT_MS = 500;
+
     public static final long NOT_HELD = -1;
 
     @SuppressWarnings("MutablePublicArray")

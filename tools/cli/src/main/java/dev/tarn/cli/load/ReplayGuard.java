@@ -1,7 +1,5 @@
 package dev.tarn.cli.load;
 
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tarn.protocol.Limits;
 import dev.tarn.push.write.Change;
@@ -16,18 +14,13 @@ final class ReplayGuard {
     private static final Duration LONG_AGO =
             Duration.ofMillis(Limits.ID_WINDOW_MS).minusSeconds(10);
 
-    /** Past so many, keys seem to repeat, which costs only the look at the log. */
-    private static final int KEYS_TOLD_APART = 1_000_000;
-
     private final IdReplay replay;
     private final Duration longAgo;
     private final Consumer<String> notes;
     private final Consumer<Duration> sleep;
-    private final BloomFilter<byte[]> keys = BloomFilter.create(Funnels.byteArrayFunnel(), KEYS_TOLD_APART, 1e-6);
 
-    private boolean checked;
-    private boolean repeatsKeys;
-    private boolean onlyAdds = true;
+    private volatile boolean checked;
+    private volatile boolean onlyAdds = true;
     private boolean begun;
 
     ReplayGuard(IdReplay replay, Consumer<String> notes) {
@@ -41,13 +34,12 @@ final class ReplayGuard {
         this.sleep = sleep;
     }
 
-    /** For each row of a file, before any is sent. One in which no row can undo another needs no look at the log. */
+    /** For each row of a file, before any is sent. Additions undo nothing, and need no look at the log. */
     void check(List<Change> row) {
         if (hasId(row)) {
-            synchronized (this) {
-                checked = true;
-                repeatsKeys = repeatsKeys || !keys.put(row.getFirst().key());
-                onlyAdds &= row.stream().allMatch(change -> change.kind() == Change.Kind.ADD);
+            checked = true;
+            if (row.stream().anyMatch(change -> change.kind() != Change.Kind.ADD)) {
+                onlyAdds = false;
             }
         }
     }
@@ -56,7 +48,7 @@ final class ReplayGuard {
     List<Change> admit(List<Change> row) {
         if (!begun && hasId(row)) {
             begun = true;
-            boolean harmless = checked && (onlyAdds || !repeatsKeys);
+            boolean harmless = checked && onlyAdds;
             if (!harmless && replay.find(row, longAgo) == IdReplay.Sent.LONG_AGO && replay.remembersAny()) {
                 notes.accept(IdReplay.WARNING);
                 sleep.accept(IdReplay.WAIT);

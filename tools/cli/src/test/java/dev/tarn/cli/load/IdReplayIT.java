@@ -42,7 +42,7 @@ class IdReplayIT {
     }
 
     @Test
-    void onlyAReplayOfOldRowsThatCanUndoRecentOnesWaits() throws IOException {
+    void onlyAReplayOfOldRowsWaits() throws IOException {
         cluster.tarn("dataset", "create", NAME, "--key", "id", "--partitions", "2", "--schema", SCHEMA);
         String rows = "ann,Bergen,e1\nann,Oslo,e2\n";
 
@@ -50,8 +50,8 @@ class IdReplayIT {
         assertThat(waits(rows, NOTHING_IS_OLD)).as("a repeat in time").isEmpty();
         assertThat(waits(rows.replace("ann", "bob"), ALL_IS_OLD)).as("new rows").isEmpty();
         assertThat(waits("ann,Bergen,e1\nbob,Oslo,e2\n", ALL_IS_OLD))
-                .as("one row for each key")
-                .isEmpty();
+                .as("the first of several files")
+                .containsExactly(IdReplay.WAIT);
         assertThat(waits(rows, ALL_IS_OLD)).as("a long replay").containsExactly(IdReplay.WAIT);
     }
 
