@@ -2,6 +2,7 @@ package dev.tarn.server.delta;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import dev.tarn.proto.Delta;
 import dev.tarn.proto.KeyOrigin;
 import dev.tarn.proto.RowPage;
 import dev.tarn.protocol.ErrorCode;
@@ -9,6 +10,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.Lookup.ColdPagePolicy;
+import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 
 /** Looks a key up in each layer of a version, for `tarn explain`. It may wait for the disk. */
@@ -45,7 +47,9 @@ public final class KeyOrigins {
         }
         StreamEntry checkpointed = below.findOrCarried(key);
         if (checkpointed != null) {
-            origin.setCheckpointed(below.delta(checkpointed).toBuilder().clearChanges());
+            Delta.Builder delta = below.delta(checkpointed).toBuilder().clearChanges();
+            origin.setCheckpointed(
+                    delta.hasRow() ? delta.setRow(StoredWrites.inline(below.load(key, delta.getRow()))) : delta);
         }
         return page.build();
     }

@@ -9,6 +9,7 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.records.ValueCodec;
 import dev.tarn.store.LogClock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ final class KeyHistory {
         EXPIRED,
         /** Its id came shortly before. */
         REPEAT,
-        /** By the order column. */
+        /** By the order column, or the one that settles its ties. */
         LATE,
         /** Its event was before the push's as-of time. */
         IN_PUSH,
@@ -72,6 +73,10 @@ final class KeyHistory {
 
     private LogClock clock = LogClock.at(0).afterGap();
     private boolean hidesPush;
+    private final @Nullable ByteBuffer pushedRow;
+    /** The last put's that counts, for ties. */
+    private @Nullable ByteBuffer putRow;
+
     private final long pushedOrder;
     private long order;
     private long deletedOrder;
@@ -81,20 +86,25 @@ final class KeyHistory {
         this.rules = rules;
         this.listed = listed;
         summedBelow = origin.getCheckpointed().getOffset();
+        pushedRow = origin.hasPushedRow() ? origin.getPushedRow().asReadOnlyByteBuffer() : null;
         pushedOrder = origin.hasPushedRow() ? orderOf(origin.getPushedRow().toByteArray()) : Long.MIN_VALUE;
         startFrom(origin.getCheckpointed());
     }
 
     private void startFrom(Delta earlier) {
         hidesPush = earlier.getHidesBase();
+        byte[] row = earlier.getRow().hasInline()
+                ? PackedValues.unpack(earlier.getRow().getInline().toByteArray())
+                : null;
+        putRow = row == null ? null : ByteBuffer.wrap(row);
         if (earlier.hasExpiresAtMs()) {
             expiresMs = earlier.getExpiresAtMs();
         }
         deletedOrder = earlier.hasDeletedOrder() ? earlier.getDeletedOrder() : Long.MIN_VALUE;
         if (earlier.hasOrder()) {
             order = earlier.getOrder();
-        } else if (earlier.getRow().hasInline()) {
-            order = orderOf(PackedValues.unpack(earlier.getRow().getInline().toByteArray()));
+        } else if (row != null) {
+            order = orderOf(row);
         } else {
             order = orderBeneath();
         }
@@ -117,6 +127,7 @@ final class KeyHistory {
         if (clock.expiry().latestMs() >= expiresMs) {
             expiresMs = Long.MAX_VALUE;
             order = orderBeneath();
+            putRow = null;
             undoApplied(Effect.EXPIRED);
         }
     }
@@ -140,6 +151,7 @@ final class KeyHistory {
             if (write.hasPut() || write.hasDelete()) {
                 undoApplied(Effect.REPLACED);
                 whole = entry;
+                putRow = write.hasPut() ? StreamRecords.row(write) : null;
                 hidesPush = true;
             }
         }
@@ -180,7 +192,7 @@ final class KeyHistory {
         }
         OptionalLong own =
                 rules.orderBy.isEmpty() ? OptionalLong.empty() : StreamRecords.order(write, rules.orderBy, rules.codec);
-        if (own.orElse(order) < order) {
+        if (own.orElse(order) < order || (own.equals(OptionalLong.of(order)) && losesTie(write))) {
             return Effect.LATE;
         }
         order = own.orElse(order);
@@ -188,6 +200,16 @@ final class KeyHistory {
             deletedOrder = order;
         }
         return Effect.APPLIED;
+    }
+
+    private boolean losesTie(StreamRecord write) {
+        ByteBuffer other = hidesPush ? putRow : pushedRow;
+        if (!write.hasPut() || other == null) {
+            return false;
+        }
+        ByteBuffer row = StreamRecords.row(write);
+        int schemaId = Math.max(write.getTiesSchemaId(), ValueCodec.schemaId(row));
+        return rules.codec.orderColumn().losesTie(schemaId, row, other);
     }
 
     private void undoApplied(Effect now) {
