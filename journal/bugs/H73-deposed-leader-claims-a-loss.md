@@ -13,4 +13,4 @@ the cut, and answered with an error that Kafka's producer doesn't retry.
 
 **Cost.** After a true loss the first writes are retried for some tenths of a second, and then fail as unknown rather than refused.
 
-**Test.** `LostOffsetsTest.aLeaderThatMayHaveBeenDeposedHasTheWriteTriedAgain`, which fails without the fix.
+**Test.** `LostOffsetsTest.aLeaderThatMayHaveBeenDeposedHasTheWriteTriedAgain`, which fails without the fix. No batch failed in the six rounds of the tester's script.
