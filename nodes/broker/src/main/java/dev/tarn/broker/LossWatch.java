@@ -141,24 +141,44 @@ final class LossWatch implements AutoCloseable {
         });
     }
 
-    /** One of which nothing at hand has as much as was read, though this copy or all that Kafka counts on are at hand. */
     private Optional<TopicPartition> findLost(Map<TopicPartition, Long> read) {
-        Map<String, Long> ends = new HashMap<>(node.copies().ends());
-        Set<Integer> atHand = new HashSet<>();
-        for (Map.Entry<NodeConfig, DiskReport> peer : node.peers().askForEnds().entrySet()) {
-            peer.getValue().getEndsMap().forEach((folder, end) -> ends.merge(folder, end, Math::max));
-            atHand.add(KafkaLayout.brokerId(peer.getKey()));
-        }
-        Placement now = placement();
+        Map<String, Long> own = node.copies().ends();
+        Map<Integer, DiskReport> peers = new HashMap<>();
+        node.peers().askForEnds().forEach((peer, report) -> peers.put(KafkaLayout.brokerId(peer), report));
         // Kafka may still count on a disk that is being rebuilt.
         boolean whole = node.disk().stamp().getPhase() == DiskPhase.DISK_JOINED;
-        return read.entrySet().stream()
-                .filter(at -> at.getValue() > ends.getOrDefault(at.getKey().toString(), 0L))
-                .flatMap(at -> now.partition(at.getKey()).stream())
-                .filter(copy -> (whole && now.isHolder(copy)) || copy.holders().allMatch(atHand::contains))
+        Placement now = placement();
+        return read.keySet().stream()
+                .flatMap(partition -> now.partition(partition).stream())
+                .filter(copy -> isLost(
+                        copy,
+                        read.getOrDefault(copy.partition(), 0L),
+                        whole && now.isHolder(copy)
+                                ? Optional.of(own.getOrDefault(copy.partition().toString(), 0L))
+                                : Optional.empty(),
+                        peers))
                 .map(Copy::partition)
                 .filter(partition -> !fence.holds(end(partition)))
                 .findFirst();
+    }
+
+    /**
+     * Whether no copy at hand reaches what was read, though one must. That is this node's, or those of all holders if each has
+     * proven its disk and read its copy. Before that a node tells only where a copy once ended at least, and 0.1.0 tells nothing.
+     *
+     * @param heldEnd of this node's copy, if that should have every saved record
+     * @param peers by broker id
+     */
+    static boolean isLost(Copy copy, long read, Optional<Long> heldEnd, Map<Integer, DiskReport> peers) {
+        String folder = copy.partition().toString();
+        boolean mustReach = heldEnd.isPresent()
+                || (copy.holders().findAny().isPresent()
+                        && copy.holders()
+                                .mapToObj(holder -> peers.getOrDefault(holder, DiskReport.getDefaultInstance()))
+                                .allMatch(report -> Judge.isSound(report) && report.containsLastEpochs(folder)));
+        return mustReach
+                && heldEnd.orElse(0L) < read
+                && peers.values().stream().allMatch(report -> report.getEndsOrDefault(folder, 0) < read);
     }
 
     private Placement placement() {
