@@ -8,13 +8,13 @@ when all three were in sync, and its server emptied. East and central went on, a
 **Cause.** A server counted as a witness if it had any control state. East's had taken that from central's, which knew nothing of the
 write, while its own [note](S13-rollback.md) against the disk was gone. A note's file that was damaged was passed over in the same way.
 
-**Fix.** A server without that file says that it may have lost a note, and is no witness. It makes the file once it has saved a control state that
+**Fix.** A server on a new disk, or whose note is damaged, says that it may have lost one, and is no witness. That ends once it has saved a control state that
 is fresher than its own start. Such a state is later than any note that it has lost, and no disks that the note was against can reach it.
 
 **Options.** Taking the peer's note with its state shows nothing, since that peer is the one that was cut off.
 
 **Cost.** While a region is lost, a region that restarts with most of its servers emptied now waits for it or for `tarn log override`, as in H13.
-After the upgrade a server is a witness only once it has run beside the log for a second. Reports have one more field.
+Reports have one more field.
 
 **Left.** A server's disk that is rolled back together with the log's can't be told from a whole one. Neither can an emptied server of an earlier release.
 

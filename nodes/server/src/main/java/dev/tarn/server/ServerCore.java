@@ -255,6 +255,7 @@ public final class ServerCore implements CallHandler {
         Runnable job = () -> {
             room.measure();
             if (save) {
+                disk.markIfNew();
                 disk.save(state);
                 if (becomesWitness) {
                     // This state is later than any note that the disk has lost, and so testifies in its place.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.proto.DatasetSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,13 @@ class LostNoteTest {
             restart(rig, server);
             assertThat(server.report().getMayHaveLostNote())
                     .as("on its own disk")
+                    .isFalse();
+
+            server.stop();
+            Files.delete(Path.of(server.node.dir(), "log-note.gz"));
+            restart(rig, server);
+            assertThat(server.report().getMayHaveLostNote())
+                    .as("on a disk of an earlier release")
                     .isFalse();
 
             server.wipe();

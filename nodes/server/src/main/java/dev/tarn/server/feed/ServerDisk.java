@@ -72,7 +72,15 @@ public final class ServerDisk implements AutoCloseable {
     private ServerDisk(Path dir, FileChannel lock) {
         this.dir = dir;
         this.lock = lock;
-        logNote = readChecked(noteFile(), LogNote.parser());
+        logNote = readNote();
+    }
+
+    /** Earlier releases saved a state, but kept no note that they could have lost. */
+    private Optional<LogNote> readNote() {
+        if (!Files.exists(noteFile())) {
+            return Optional.of(LogNote.getDefaultInstance()).filter(_ -> Files.exists(stateFile()));
+        }
+        return noteFile().toFile().length() == 0 ? Optional.empty() : readChecked(noteFile(), LogNote.parser());
     }
 
     public static ServerDisk open(Path dir, String clusterId, String node) {
@@ -182,6 +190,19 @@ public final class ServerDisk implements AutoCloseable {
     /** The latest that was kept here. Empty on a new disk, or if the file is damaged. */
     public Optional<LogNote> logNote() {
         return logNote;
+    }
+
+    /** Before a state is saved. An empty note keeps a new disk from passing for one of an earlier release. */
+    public void markIfNew() {
+        synchronized (noteLock) {
+            if (logNote.isEmpty() && !Files.exists(noteFile())) {
+                try {
+                    replace(noteFile(), new byte[0]);
+                } catch (IOException e) {
+                    throw failure("write", noteFile(), e);
+                }
+            }
+        }
     }
 
     /** On disk when it returns, unless a later one is. */

@@ -1,0 +1,14 @@
+# H77: after an upgrade of all nodes at once, the log didn't start without every voter
+
+**Found by** a tester, a model, who attacked the fix of [S43](S43-emptied-server-as-witness.md).
+
+**How it showed.** A cluster of 0.2.0 was stopped, and started on this release without west. The log waited, and said that east's servers had lost their disks.
+
+**Cause.** That fix took a missing note for a lost one, and no earlier release keeps any. Servers got theirs only from a running log. It was known, and wrongly
+counted as a cost.
+
+**Fix.** A new disk gets an empty note before its first control state is saved. A disk with a state and no note at all is an earlier release's, and is a witness.
+
+**Cost.** A note's file that is deleted by hand passes unseen.
+
+**Test.** `LostNoteTest`, which failed before.
