@@ -12,3 +12,4 @@ counted as a cost.
 **Cost.** A note's file that is deleted by hand passes unseen.
 
 **Test.** `LostNoteTest`, which failed before.
+The tester's script no longer shows it.
