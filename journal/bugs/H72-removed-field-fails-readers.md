@@ -16,3 +16,5 @@ model, showed that the other fields then lost their later types, symbols and nes
 
 **Test.** `ViewTest.aRemovedFieldIsReadAndScoredAsAnOldClientReadsIt`, `theFieldsBesideARemovedOneKeepTheirNewestTypes`, and
 `RedisAnswersTest.aRemovedFieldIsNilAsItIsLeftOutOfTheHash` for what must stay.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

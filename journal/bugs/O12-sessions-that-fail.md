@@ -23,3 +23,6 @@ get. At first that used up a read quota, as a tester, a model, showed; servers n
 
 **Test.** `UnaskedSessionsTest` shows that the gateway's sessions wait, and `WriteTest.aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped`
 that such a session reads on. They replace the expected failure, which used `Session.implicit()` in the gateway's place.
+
+**Rerun.** On a local cluster the log was frozen five times just after a `SET`, and each read answered. At a load of 250 on 32 cores a `SET`
+took 57 ms, and 1,000 in a pipeline 515 ms, as medians. Neither was run without the fix.

@@ -10,6 +10,8 @@ row.
 **Fix.** A new or moved group that starts at a message of over half the ids' window waits out the window first, before it joins.
 Then every message counts again, in its order.
 
+[S48](S48-replay-resumed-later.md) has since moved that wait to each batch.
+
 **Options.** Ids that include the pass would count a short replay twice, which the manual rules out. With the pass on puts and
 tombstones alone, a tombstone would wipe additions that stay repeats. Refusing can't tell when the window has passed without
 reading the log. A second feed of the same messages that lags by over the window can still do this, as can a replay that stalls

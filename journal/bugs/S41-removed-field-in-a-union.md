@@ -13,3 +13,5 @@ case.
 **Cost.** None.
 
 **Test.** `ScreenTest.keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@ each schema lacks another such part, `tarn ingest` stops.
 **Cost.** A symbol that was removed is now taken under an earlier schema, as a removed field is.
 
 **Test.** `ScreenTest.skipsNoneWithARemovedFieldAndALaterSymbolOrType` and `keepsARemovedNestedFieldAndSkipsNoneThatASchemaHad`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

@@ -13,3 +13,5 @@ file, half of a running job, and a Delta table's removed rows.
 
 **Test.** `UnfinishedFolderTest.partsThatAShellHasListedAreCheckedAsTheirFolderIs` and
 `checksumsShowACutWithinTheLastBlockAlsoOfAFileThatIsNamed`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

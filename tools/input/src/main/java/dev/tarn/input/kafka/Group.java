@@ -95,6 +95,16 @@ final class Group {
         return true;
     }
 
+    /** For other members' partitions. One that has died keeps them until its session ends. */
+    boolean hasReached(Map<TopicPartition, Long> offsets) {
+        if (offsets.isEmpty()) {
+            return true;
+        }
+        Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(offsets.keySet()));
+        committed(offsets.keySet()).forEach((source, start) -> reached.put(source, start.position.offset()));
+        return offsets.entrySet().stream().allMatch(end -> reached.getOrDefault(end.getKey(), 0L) >= end.getValue());
+    }
+
     static TarnException expired(TopicPartition source, long offset) {
         return new TarnException(
                 ErrorCode.CONFLICT,

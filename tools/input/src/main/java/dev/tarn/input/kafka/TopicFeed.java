@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.protocol.ErrorCode;
@@ -136,14 +137,15 @@ final class TopicFeed {
         return writes;
     }
 
-    /** Whether all messages below the offsets are saved, on the partitions that this member has. */
+    /** Whether all messages below the offsets are saved, by this member or by the others. */
     boolean hasSaved(Map<TopicPartition, Long> ends) {
         return joined
                 && arrived == null
                 && !polled.hasNext()
                 && inBatch.isEmpty()
                 && mustReach.isEmpty()
-                && assigned.keySet().stream().allMatch(source -> position(source) >= ends.getOrDefault(source, 0L));
+                && assigned.keySet().stream().allMatch(source -> position(source) >= ends.getOrDefault(source, 0L))
+                && group.hasReached(Maps.filterKeys(ends, source -> !assigned.containsKey(source)));
     }
 
     /**

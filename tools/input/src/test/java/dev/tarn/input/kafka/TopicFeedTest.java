@@ -154,6 +154,28 @@ class TopicFeedTest {
     }
 
     @Test
+    void aFeedHasNotSavedWhatAnotherMemberHasYetToRead() {
+        World world = new Events() {
+            @Override
+            void mayCrash() {}
+        };
+        World.Member member = world.new Member();
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+        TopicFeed feed = new TopicFeed(
+                member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
+        do {
+            feed.step(ENDS, world.nowMs());
+        } while (!feed.hasSaved(ENDS));
+
+        Map<TopicPartition, Long> all = new HashMap<>(ENDS);
+        TopicPartition others = new TopicPartition("t", PARTITIONS.size());
+        all.put(others, 1L);
+        assertThat(feed.hasSaved(all)).as("a partition that another member has").isFalse();
+        world.commits.put(others, new OffsetAndMetadata(1));
+        assertThat(feed.hasSaved(all)).isTrue();
+    }
+
+    @Test
     void aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut() {
         Events world = new Events();
         PARTITIONS.forEach(source -> world.commits.put(
