@@ -12,4 +12,4 @@ held until that server returned.
 **Cost.** If all disks were rolled back, a node without the control log may go on for some seconds before a slower one that has it finds the loss. Controllers can't run meanwhile, so
 answers have a large lag.
 
-**Test.** `LossWatchTest.aHolderThatHasNotReadItsDiskShowsNoLoss`, which fails without the fix.
+**Test.** `LossWatchTest.aHolderThatHasNotReadItsDiskShowsNoLoss`, which fails without the fix. The tester's script no longer shows it.

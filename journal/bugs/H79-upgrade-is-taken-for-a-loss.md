@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LossWatchTest.norDoesOneOfTheFirstReleaseWhichTellsNoEnds`, which fails without the fix.
+**Test.** `LossWatchTest.norDoesOneOfTheFirstReleaseWhichTellsNoEnds`, which fails without the fix. The tester's script no longer shows it.
