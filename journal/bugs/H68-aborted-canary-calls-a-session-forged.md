@@ -12,3 +12,5 @@ since it names a canary only to a read that asks for that. The client took it fo
 **Cost.** None.
 
 **Test.** `ReadTest.aSessionThatSawAnAbortedCanaryIsNotTakenForForged`.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.

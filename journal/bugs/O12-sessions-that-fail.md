@@ -24,5 +24,5 @@ get. At first that used up a read quota, as a tester, a model, showed; servers n
 **Test.** `UnaskedSessionsTest` shows that the gateway's sessions wait, and `WriteTest.aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped`
 that such a session reads on. They replace the expected failure, which used `Session.implicit()` in the gateway's place.
 
-**Rerun.** On a local cluster the log was frozen five times just after a `SET`, and each read answered. At a load of 250 on 32 cores a `SET`
-took 57 ms, and 1,000 in a pipeline 515 ms, as medians. Neither was run without the fix.
+**Rerun.** On a local cluster the log was frozen just after a `SET`. On 0.2.0 a read failed, and with the fix five of five answered. In one
+run each, at a load of 25 to 30 on 32 cores, the median `SET` went from 13 to 162 ms, and a pipeline of 1,000 from 48 to 163 ms.

@@ -24,3 +24,5 @@ nobody to ask.
 **Test.** `AnotherLogTest`, `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
 while the servers were down. It now sees that refused, and founds it beside servers whose disks are set aside.
 `new_log_hides_the_datasets.py` no longer shows the bug.
+
+**Rerun.** Its script no longer shows it, in one run without its variants.
