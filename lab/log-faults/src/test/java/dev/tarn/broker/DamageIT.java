@@ -366,7 +366,8 @@ class DamageIT {
         cluster.start(5);
         for (int node : new int[] {3, 4, 5}) {
             eventually("they are gone", () -> !holds(node, sample, 0) && !holds(node, sample, 149));
-            assertThat(holds(node, sample, 150)).isTrue();
+            // Kafka may delete a trimmed segment's files while they are read.
+            eventually("the rest is kept", () -> holds(node, sample, 150));
         }
         cluster.kill(3);
         cluster.start(3);

@@ -169,9 +169,9 @@ class SavingIT {
                                     .get()
                                     .size()
                             == copies.size());
-            assertThatAPushOutlastsTheRoomForStreams(topic, copies.size());
+            int held = assertThatAPushOutlastsTheRoomForStreams(topic, copies.size());
             assertThatThrownBy(() -> {
-                        for (int segments = copies.size(); segments <= LogCluster.DESCRIPTORS / 3; segments++) {
+                        for (int segments = held; segments <= LogCluster.DESCRIPTORS / 3; segments++) {
                             log.append(topic, 0, new byte[600_000]).get();
                         }
                         log.append(topic, 0, new byte[600_000]).get();
@@ -193,13 +193,15 @@ class SavingIT {
                 () -> move(elsewhere.partition, List.of(0, 4, 2)).get() == null);
     }
 
-    /** Only a push or a checkpoint lets a stream that has grown be trimmed. */
-    private void assertThatAPushOutlastsTheRoomForStreams(Topic growing, int held) throws Exception {
-        for (int segments = held; segments <= LogCluster.DESCRIPTORS / 3 * 7 / 8 + 1; segments++) {
+    /** Only a push or a checkpoint lets a stream that has grown be trimmed. Returns how many segments it has then. */
+    private int assertThatAPushOutlastsTheRoomForStreams(Topic growing, int held) throws Exception {
+        int grown = LogCluster.DESCRIPTORS / 3 * 7 / 8 + 2;
+        for (int segments = held; segments < grown; segments++) {
             log.append(growing, 0, new byte[600_000]).get();
         }
         eventually("a stream is refused", () -> create(Topic.stream(3)).isPresent());
         assertThat(create(Topic.batch(2, 1))).isEmpty();
+        return grown;
     }
 
     /** Why one copy on node 4 would be refused. */
