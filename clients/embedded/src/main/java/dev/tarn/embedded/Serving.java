@@ -10,6 +10,7 @@ import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
 import dev.tarn.store.Lookup;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -92,10 +93,13 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
         }
     }
 
+    /** A stream that was fetched again may have writes that an earlier release had left out. */
     @SuppressWarnings("ReferenceEquality")
     boolean hasSameRowsAs(Serving other) {
         return version == other.version
                 && announced == other.announced
+                && Arrays.stream(partitions)
+                        .allMatch(partition -> view.replica(partition) == other.view.replica(partition))
                 && view.codec().schemas().currentId()
                         == other.view.codec().schemas().currentId();
     }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 
@@ -53,8 +54,8 @@ public final class ValueCodec {
 
     /** The id of a mixed row is negated. Any earlier schema may have written a part of it. */
     private List<String> findRemoved(int id) {
-        return schemas.usableIds()
-                .filter(earlier -> id < 0 ? earlier <= -id : earlier == id)
+        // Its own may be a failed push's, under which a client of release 0.2.0 writes.
+        return IntStream.concat(IntStream.of(Math.abs(id)), schemas.usableIds().filter(earlier -> earlier < -id))
                 .mapToObj(earlier ->
                         Conversion.findRemoved(schemas.row(earlier), schemas.row(earlier), schemas.newestRow()))
                 .flatMap(Optional::stream)

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Lists;
+import dev.tarn.proto.Dataset;
+import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.View;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,6 +36,19 @@ class SchemaHistoryTest {
         String next = codec(EVENTS).schemas().evolve(Schemas.parse(row("first 'null'", "visits 'int'")));
         assertThat(text(codec(EVENTS, next), encode(codec(EVENTS), TWO_ORDERS)))
                 .isEqualTo("{'first':{'cents':100},'last':{'cents':250},'visits':null}");
+    }
+
+    @Test
+    void aValueUnderAFailedPushsSchemaHasFieldsThatReadsLack() {
+        String wider = row("n 'int'", "extra ['null','int']");
+        DatasetCodec unshown = DatasetCodec.of(Dataset.newBuilder()
+                .setSpec(DatasetSpec.newBuilder().addKeyColumns("id"))
+                .addSchemas(row("n 'int'"))
+                .addSchemas(wider)
+                .addUnshownSchemas(2)
+                .build());
+        assertThat(unshown.values().removedFields(encode(unshown.showing(2), "{'n':1,'extra':2}")))
+                .containsExactly("extra");
     }
 
     @Test

@@ -80,10 +80,15 @@ class EmbeddedTest {
     void damageThatOnlyAListenerMeetsIsRepaired() {
         play(simulation -> {
             SimApplication application = ready(simulation, "east");
+            int swaps = application.swaps;
             for (int flips = 0; flips < 200; flips++) {
                 application.disk.flipByte();
                 simulation.runFor(50);
             }
+            simulation.runFor(10_000);
+            assertThat(application.swaps)
+                    .as("swaps, once a stream was fetched again")
+                    .isGreaterThan(swaps);
         });
     }
 

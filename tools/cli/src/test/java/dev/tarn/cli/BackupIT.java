@@ -159,6 +159,9 @@ class BackupIT {
 
         backUpAndRestore("counted");
 
+        assertThat(cluster.run("export", "counted", path("batch.jsonl"), "--batch", "1")
+                        .stderr())
+                .contains("restored a backup");
         assertThat(cluster.run("push", "counted", file("one.jsonl", "{'id':'k0','a':2}"), "--as-of", "now")
                         .stderr())
                 .contains("streamed ones");

@@ -76,6 +76,12 @@ public final class ExportCommand extends Subcommand {
     private void exportBatch(TarnClient client, String wanted) throws IOException {
         Dataset served = await(client.admin().describe(name));
         Push push = find(served, wanted);
+        if (States.pushBeneath(served, push.getId()).filter(Push::getRestored).isPresent()) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "That batch restored a backup, part of which lies in the stream. Export it while it is served,"
+                            + " without --batch");
+        }
         Dataset dataset = PushSchemas.preview(served, push.getId());
         try (ExportFile out =
                 new ExportFile(file, dataset, age(client.admin().state(), dataset, push.getId(), push.getAsOfMs()))) {
