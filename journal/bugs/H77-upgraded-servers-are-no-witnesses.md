@@ -12,4 +12,7 @@ counted as a cost.
 **Cost.** A note's file that is deleted by hand passes unseen.
 
 **Test.** `LostNoteTest`, which failed before.
-The tester's script no longer shows it.
+
+**Rerun.** The script passed in one run and failed in another, at a later wait: west "may hold a later part" of the control log. By the code that
+one is right. Where the stop left a partition with one other holder, only a recorded clean stop shows that this disk kept its end, and 0.2.0 records
+none. The changelog says to start every region.

@@ -1,5 +1,7 @@
 package dev.tarn.input;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -130,7 +132,7 @@ public final class InputFiles implements AutoCloseable {
                                 .filter(file -> !file.inFolder())
                                 .map(Found::path)
                                 .iterator(),
-                        file -> file.toAbsolutePath().getParent())
+                        file -> requireNonNull(file.toAbsolutePath().getParent()))
                 .asMap()
                 .forEach((folder, named) -> {
                     if (named.size() > 1 || named.stream().anyMatch(Shards::isNumbered)) {
