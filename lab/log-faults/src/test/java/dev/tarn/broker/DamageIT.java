@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -366,8 +367,7 @@ class DamageIT {
         cluster.start(5);
         for (int node : new int[] {3, 4, 5}) {
             eventually("they are gone", () -> !holds(node, sample, 0) && !holds(node, sample, 149));
-            // Kafka may delete a trimmed segment's files while they are read.
-            eventually("the rest is kept", () -> holds(node, sample, 150));
+            assertThat(holds(node, sample, 150)).isTrue();
         }
         cluster.kill(3);
         cluster.start(3);
@@ -386,6 +386,11 @@ class DamageIT {
                     return true;
                 }
             }
+        } catch (NoSuchFileException deletedMeanwhile) {
+            if (Files.exists(sample.copy(node).dir())) {
+                return holds(node, sample, offset);
+            }
+            throw deletedMeanwhile;
         }
         return false;
     }

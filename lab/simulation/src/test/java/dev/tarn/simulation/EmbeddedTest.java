@@ -85,7 +85,6 @@ class EmbeddedTest {
                 application.disk.flipByte();
                 simulation.runFor(50);
             }
-            simulation.runFor(10_000);
             assertThat(application.swaps)
                     .as("swaps, once a stream was fetched again")
                     .isGreaterThan(swaps);
