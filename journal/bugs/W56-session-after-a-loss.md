@@ -13,7 +13,8 @@ past the halted ones. A replica that was away then may still be further, so it s
 They then refused writes below the furthest replica that answered. That missed a server that was down, and ended when one fell silent.
 
 **Left.** A server that has the lost records, and has heard neither of the acceptance nor from the log, still takes a later session's position for one of its own history.
-No padding can pass a position that nobody knows. Sessions would have to carry the count of losses with each position, in tokens, requests and caches. That was not built.
+No padding can pass a position that nobody knows. Sessions would have to carry the count of losses with each position, in tokens, requests and caches. That was not built. A smaller way, also untried: let the acceptance make a new
+version, and a write raise its session to that, since a server that lacks a session's version already refuses it.
 
 **Cost.** That of O4. After an acceptance, sessions' reads are retried for the moment that each replica takes to check.
 
