@@ -1,7 +1,7 @@
 package dev.tarn.records;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.avro.Schema;
 
@@ -14,7 +14,12 @@ public final class SchemaJoin {
      * values read under that as they were written, which nothing has checked for a dataset's first push.
      */
     public static String of(Schemas schemas, List<Integer> pushed) {
-        Schema input = schemas.row(Collections.max(pushed));
+        // An earlier join has left out a removed field with all that the push added within it, and it may be back.
+        Schema input = pushed.stream()
+                .sorted(Comparator.reverseOrder())
+                .map(schemas::row)
+                .reduce(SchemaMerger::merge)
+                .orElseThrow();
         for (int id : schemas.usableIds().skip(1).toArray()) {
             input = withoutRemoved(input, schemas.row(id), schemas.newestRow());
         }

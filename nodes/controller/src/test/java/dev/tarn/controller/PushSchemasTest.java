@@ -198,6 +198,30 @@ class PushSchemasTest {
         assertThat(schemas().newestValue().toString()).contains("kept").doesNotContain("gone");
     }
 
+    @Test
+    void aPushKeepsItsNewColumnWithinAFieldThatIsRemovedAndComesBack() {
+        String row = """
+                {"type": "record", "name": "Row", "fields": [{"name": "id", "type": "long"},
+                  {"name": "job", "default": null, "type": ["null", {"type": "record", "name": "Job", "fields": [%s]}]}]}""";
+        String field = "{\"name\": \"%s\", \"type\": [\"null\", \"long\"], \"default\": null}";
+        String first = row.formatted(field.formatted("kept"));
+        cluster.run(command().setAddSchema(first));
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1)));
+        cluster.run(command()
+                .setAddSchema(row.formatted(field.formatted("kept") + "," + field.formatted("pushed")))
+                .setSchemaOfPush(1));
+        load(1, true);
+        cluster.run(command().setAddSchema(with("other").toString()));
+        cluster.loop.runFor(1_000);
+        assertThat(previewed(1)).containsExactly("other");
+        cluster.run(command().setAddSchema(schemas().asNewest(first)));
+        cluster.loop.runFor(1_000);
+        release(1);
+        assertThat(States.currentVersion(cluster.dataset()).getPushId()).isOne();
+        assertThat(shown()).containsExactly("job");
+        assertThat(schemas().newestValue().toString()).contains("kept", "pushed");
+    }
+
     private void beginRequiring(long push, String column) {
         Schema row = SchemaBuilder.record("Row")
                 .fields()
