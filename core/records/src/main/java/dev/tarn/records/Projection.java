@@ -58,7 +58,7 @@ final class Projection implements ViewFunction {
     /** Of the records that results are read as. Removed fields come last. */
     Schema schema() {
         Schema newest = schemas.newestValue();
-        return Types.record(
+        Schema record = Types.record(
                 newest.getFullName(),
                 newest.getDoc(),
                 () -> asked.values().stream()
@@ -66,6 +66,7 @@ final class Projection implements ViewFunction {
                                 .thenComparingInt(one -> one.field.pos()))
                         .map(Projection::asAsked)
                         .toList());
+        return askedIds.size() > 1 ? SchemaMerger.withDistinctNames(record) : record;
     }
 
     private static Schema.Field asAsked(Asked one) {

@@ -56,6 +56,11 @@ final class SchemaMerger {
         return Types.unchecked(() -> new SchemaMerger(registered, input, false).mergeBranch(registered, input));
     }
 
+    /** For a record with fields of several schemas, which may give one name to different types. */
+    static Schema withDistinctNames(Schema record) {
+        return Types.unchecked(() -> new SchemaMerger(record, record, false).mergeBranch(record, record));
+    }
+
     /** Avro's 12-byte durations would read as base64, so a new column of them counts milliseconds. */
     private static Schema asStored(Schema input) {
         return Types.all(input).stream().anyMatch(Times::isInterval)

@@ -85,9 +85,27 @@ class ViewTest {
     void theFieldsBesideARemovedOneKeepTheirNewestTypes() {
         DatasetCodec codec =
                 codec(row("old ['null','int']", "score 'null'"), row("score ['null','int']", "later ['null','int']"));
+        byte[] value = encode(codec, "{'score':7,'later':8}");
+        List<String> older = List.of("old", "score");
+        assertThat(text(
+                        codec.values().reader(older),
+                        codec.view(new View.Fields(older)).apply(direct(value))))
+                .contains("'score':7");
         List<String> asked = List.of("old", "score", "later");
-        byte[] projected = codec.view(new View.Fields(asked)).apply(direct(encode(codec, "{'score':7,'later':8}")));
+        byte[] projected = codec.view(new View.Fields(asked)).apply(direct(value));
         assertThat(text(codec.values().reader(asked), projected)).isEqualTo("{'score':7,'later':8,'old':null}");
+    }
+
+    @Test
+    void aRemovedFieldsTypeMayHaveTheNameOfALaterOne() {
+        String before = row("old ['null',{'type':'enum','name':'T','symbols':['A','B']}]");
+        DatasetCodec codec = codec(before, row("later ['null',{'type':'enum','name':'T','symbols':['X']}]"));
+        List<String> asked = List.of("old", "later");
+        byte[] projected = codec.view(new View.Fields(asked)).apply(direct(encode(codec(before), "{'old':'B'}")));
+        ValueReader reader = codec.values().reader(asked);
+
+        assertThat(text(reader, projected)).isEqualTo("{'later':null,'old':'B'}");
+        assertThat(Schemas.parse(reader.schema().toString())).isEqualTo(reader.schema());
     }
 
     @ParameterizedTest
