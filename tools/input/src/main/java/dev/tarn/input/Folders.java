@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +26,17 @@ import org.jspecify.annotations.Nullable;
 /** Finds the data files in a folder that Spark or Hive wrote. */
 final class Folders {
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
-    /** A UUID, a ULID or a long run of hex, or else a number. */
+    /** A date and time to the second, or the seconds or milliseconds since 1970. Ten digits may also be a date and hour. */
+    private static final String TIME = "\\d{4}-?\\d\\d-?\\d\\d[T_ -]?\\d\\d(?:(?:[-_:.]|%3A)?\\d\\d){2}|\\d{13}"
+            + "|(?!20\\d\\d[01]\\d[0-3]\\d[0-2])\\d{10}";
+    /** A UUID, a ULID or a long run of hex, or else a time, or else a number. */
     private static final Pattern CODE_OR_NUMBER = Pattern.compile(
             "(?<!\\p{Alnum})(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|[0-7][0-9A-Z]{25}|\\p{XDigit}{24,})(?!\\p{Alnum})"
-                    + "|[0-9]+");
+                    + "|(?<time>" + TIME + ")(?!\\d)(?:\\.(?<fraction>\\d+))?|[0-9]+");
 
-    private static final Pattern EXTENSIONS = Pattern.compile(
-            "(\\.(parquet|avro|[ct]sv|txt|jsonl?|ndjson|gz(ip)?|zstd?|bz2|xz|lz4|snappy|sz|deflate|zlib|zz))+$",
-            Pattern.CASE_INSENSITIVE);
+    private static final String BINARY = "parquet|avro|gz(ip)?|zstd?|bz2|xz|lz4|snappy|sz|deflate|zlib|zz";
+    private static final Pattern EXTENSIONS =
+            Pattern.compile("(\\.([ct]sv|txt|jsonl?|ndjson|" + BINARY + "))+$", Pattern.CASE_INSENSITIVE);
     private static final int LONGEST_NUMBER = 20;
     private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
@@ -47,7 +51,7 @@ final class Folders {
             + "|\\..*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.\\p{Alnum}{6}"
             + "|.*\\.(parquet|avro|csv|tsv|jsonl?|gz|zst)\\.(?!\\d{8})\\p{XDigit}{8}");
     /** No such file is empty once it is whole. */
-    private static final Pattern WITH_HEADER = Pattern.compile(".*\\.(parquet|avro|gz|bz2|xz|zst|lz4)");
+    private static final Pattern WITH_HEADER = Pattern.compile(".*\\.(" + BINARY + ")", Pattern.CASE_INSENSITIVE);
 
     /**
      * A data file as it was when it was found.
@@ -199,7 +203,18 @@ final class Folders {
 
     /** Spark and Hive don't pad the numbers in folders' names, yet hour=9 comes before hour=10. */
     private static String padded(String name) {
-        return CODE_OR_NUMBER.matcher(name).replaceAll(number -> Strings.padStart(number.group(), LONGEST_NUMBER, '0'));
+        return CODE_OR_NUMBER.matcher(name).replaceAll(number -> {
+            String time = number.group("time");
+            // After a time, the digits beyond a point are a fraction. Elsewhere they count files, as in 2027-01-06.10.
+            return time == null
+                    ? widened(number)
+                    : DIGITS.matcher(time).replaceAll(Folders::widened) + "."
+                            + Strings.padEnd(Strings.nullToEmpty(number.group("fraction")), LONGEST_NUMBER, '0');
+        });
+    }
+
+    private static String widened(MatchResult number) {
+        return Strings.padStart(number.group(), LONGEST_NUMBER, '0');
     }
 
     private static Map<String, @Nullable String> with(

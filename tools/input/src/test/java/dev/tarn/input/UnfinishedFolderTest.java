@@ -57,7 +57,7 @@ class UnfinishedFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"b.parquet", "b.csv.gz", "b.jsonl.zst"})
+    @ValueSource(strings = {"b.parquet", "b.csv.gz", "b.jsonl.zst", "b.json.deflate", "b.csv.sz", "B.CSV.GZ"})
     void refusesAnEmptyFileOfAFormatWithAHeader(String name) throws IOException {
         rows("a.csv");
         write(name, "");

@@ -70,6 +70,12 @@ class WholeInputTest {
                 "0009.json 000a.json 0010.json 00b2.json",
                 "0009.json.gz 000a.json.zst 0010.jsonl 00b2.csv",
                 "part-9.jsonl part-10.json part-11.json",
+                "u-1799251200.jsonl u-1799251200.123456.jsonl u-1799251200.98765.jsonl u-1799251201.0.jsonl",
+                "2027-01-06T16:00:00Z.csv 2027-01-06T16:00:00.123456Z.csv 2027-01-06T16:00:00.900Z.csv",
+                "20270106_160000.123.csv 20270106_160000.9.csv",
+                "2027-01-06.9.csv 2027-01-06.10.csv",
+                "2027010616.9.csv 2027010616.10.csv",
+                "part.9.csv part.10.csv",
                 "0009UUID.json 000aUUID.json 0010UUID.json last.json",
                 "9-0009UUID.json 9-000aUUID.json 10-0009UUID.json",
                 "01JGFJJZ000000000000000009 01JGFJJZ00000000000000000A 01JGFJJZ000000000000000010 notes"
