@@ -2,6 +2,7 @@ package dev.tarn.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tarn.testing.CommandResult;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,6 +61,31 @@ class UsageTest {
         Path missing = dir.resolve("cluster.toml");
         assertThat(run("status", "--cluster", missing.toString()))
                 .isEqualTo(new CommandResult(1, "", "tarn: There is no cluster file at " + missing + "\n"));
+    }
+
+    @Test
+    void writeRefusesPartsThatAreCutShortOrMissingBeforeItConnects() throws IOException {
+        Path parts = Files.createDirectory(dir.resolve("parts"));
+        Files.createFile(parts.resolve("_SUCCESS"));
+        Path cut = Files.writeString(parts.resolve("a-00001-of-00002.csv"), "id,n\nann,123");
+        String connects = "There is no cluster file";
+
+        assertThat(writeError(cut)).contains("seems cut short", "Nothing was saved");
+        Files.writeString(cut, "id,n\nann,123456\n");
+        assertThat(writeError(cut)).as("one part at a time").contains(connects);
+        assertThat(writeError(parts)).contains("1 of 2 shards");
+        assertThat(writeError(parts, "--confirm")).contains(connects);
+    }
+
+    private String writeError(Path input, String... options) {
+        String[] line = {
+            "write",
+            "d",
+            input.toString(),
+            "--cluster",
+            dir.resolve("none.toml").toString()
+        };
+        return run(ObjectArrays.concat(line, options, String.class)).stderr();
     }
 
     @ParameterizedTest

@@ -148,6 +148,15 @@ public final class InputFiles implements AutoCloseable {
         below.asMap().forEach(Manifests::requireAll);
     }
 
+    /** As {@link #requireAllShards}, but a file that is named by itself may be one of many that are loaded in turn. */
+    public void requireWholeParts() {
+        if (paths.stream().anyMatch(Files::isDirectory)) {
+            requireAllShards();
+        } else {
+            Shards.requireEnds(found);
+        }
+    }
+
     /** Refuses the input if a file has come, gone or changed since it was listed, as in a copy that still runs. */
     public void requireUnchanged() {
         for (Found changed : Sets.symmetricDifference(Set.copyOf(found), Set.copyOf(list(paths)))) {

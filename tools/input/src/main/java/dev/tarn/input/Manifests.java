@@ -71,6 +71,6 @@ final class Manifests {
 
     private static TarnException refuse(String lack) {
         return new TarnException(
-                ErrorCode.INVALID, lack + ". Copy the whole folder, or to push it as it is, add --confirm");
+                ErrorCode.INVALID, lack + ". Copy the whole folder, or to load it as it is, add --confirm");
     }
 }

@@ -73,7 +73,7 @@ final class Shards {
     }
 
     /** A row that is cut within its last cell is still valid CSV. But one job ends all its parts alike, and Hadoop's end each line. */
-    private static void requireEnds(List<Folders.Found> files) {
+    static void requireEnds(List<Folders.Found> files) {
         Map<Boolean, Path> byEnding = new HashMap<>();
         for (Folders.Found file : files) {
             Path path = file.path();
@@ -90,7 +90,7 @@ final class Shards {
             throw new TarnException(
                     ErrorCode.INVALID,
                     open + " ends within a line, unlike " + (byEnding.size() > 1 ? byEnding.get(true) : "a job's parts")
-                            + ", so it seems cut short. Copy it again, or to push it as it is, add --confirm");
+                            + ", so it seems cut short. Copy it again, or to load it as it is, add --confirm");
         }
     }
 
@@ -124,7 +124,7 @@ final class Shards {
                 .formatted(folder.resolve(series.prefix), numbers.size(), expected, missing);
         String advice = series.total == 0 && Files.exists(folder.resolve(JobMarkers.SUCCESS))
                 ? ". Spark writes no file for an empty part. If that is why, name the files, as in part-*, or add --confirm"
-                : ". To push without it, add --confirm";
+                : ". To load without it, add --confirm";
         throw new TarnException(ErrorCode.INVALID, hole + advice);
     }
 }

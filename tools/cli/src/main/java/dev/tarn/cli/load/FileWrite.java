@@ -6,7 +6,6 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.client.WriteSequence;
 import dev.tarn.input.Input;
 import dev.tarn.input.InputFiles;
-import dev.tarn.input.InputOptions;
 import dev.tarn.input.Receiver;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.TarnException;
@@ -16,7 +15,6 @@ import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.RowWrites;
 import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,16 +33,14 @@ public final class FileWrite {
     }
 
     /** Returns the number of rows, all saved. A failure says which were. */
-    public static long run(
-            TarnClient client, String name, Path path, InputOptions options, WriteRules rules, Consumer<String> notes) {
+    public static long run(TarnClient client, String name, InputFiles files, WriteRules rules, Consumer<String> notes) {
         Dataset dataset = await(client.admin().describe(name));
-        return run(client, dataset, path, options, rules, new ReplayGuard(new IdReplay(client, dataset), notes));
+        return run(client, dataset, files, rules, new ReplayGuard(new IdReplay(client, dataset), notes));
     }
 
-    static long run(
-            TarnClient client, Dataset dataset, Path path, InputOptions options, WriteRules rules, ReplayGuard guard) {
+    static long run(TarnClient client, Dataset dataset, InputFiles files, WriteRules rules, ReplayGuard guard) {
         try (WriteSequence sequence = client.raw(dataset.getSpec().getName()).sequence()) {
-            return run(client, dataset, sequence, path, options, rules, guard);
+            return run(client, dataset, sequence, files, rules, guard);
         }
     }
 
@@ -52,15 +48,14 @@ public final class FileWrite {
             TarnClient client,
             Dataset dataset,
             WriteSequence sequence,
-            Path path,
-            InputOptions options,
+            InputFiles files,
             WriteRules rules,
             ReplayGuard guard) {
         boolean needsInference =
                 PushSchemas.newestShown(dataset) == 0 && dataset.getSpec().getKeyColumnsCount() > 0;
         WriteWindow window = null;
-        try (InputFiles files = new InputFiles(List.of(path), options).open(!needsInference)) {
-            FileWrite write = new FileWrite(new Input(files, dataset), dataset, rules);
+        try {
+            FileWrite write = new FileWrite(new Input(files.open(!needsInference), dataset), dataset, rules);
             if (files.canBeReadAgain()) {
                 write = write.checked(dataset, rules, guard);
                 files.requireUnchanged();

@@ -3,10 +3,15 @@ package dev.tarn.cli.load;
 import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
+import dev.tarn.input.InputFiles;
+import dev.tarn.input.InputOptions;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.push.write.WriteRules;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "write", description = "Stream the rows of a file, in order.")
@@ -20,6 +25,9 @@ public final class WriteCommand extends Subcommand {
             description = "A file or folder in any format that push takes, or - for standard input.")
     Path path;
 
+    @Option(names = "--confirm", description = "Accept a shard that is missing, or seems cut short.")
+    boolean confirm;
+
     @Mixin
     WriteFlags writes;
 
@@ -29,9 +37,23 @@ public final class WriteCommand extends Subcommand {
     @Override
     protected void run() {
         WriteRules rules = checkUsage(writes::rules);
-        try (TarnClient client = connect()) {
-            long rows = FileWrite.run(client, name, path, csv.options(this::note), rules, this::note);
+        try (InputFiles files = list();
+                TarnClient client = connect()) {
+            long rows = FileWrite.run(client, name, files, rules, this::note);
             print(Output.object().put("rows", rows), "Saved " + Output.count(rows, "row") + ".");
+        }
+    }
+
+    private InputFiles list() {
+        InputOptions options = csv.options(this::note);
+        try {
+            InputFiles files = new InputFiles(List.of(path), options);
+            if (!confirm) {
+                files.requireWholeParts();
+            }
+            return files;
+        } catch (TarnException e) {
+            throw WriteWindow.nothingSaved(e);
         }
     }
 }

@@ -4,7 +4,7 @@ import static dev.tarn.client.TarnClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.TarnClient;
-import dev.tarn.input.InputOptions;
+import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.WriteRules;
@@ -60,7 +60,7 @@ class IdReplayIT {
         Dataset dataset = await(client.admin().describe(NAME));
         List<Duration> waits = new ArrayList<>();
         ReplayGuard guard = new ReplayGuard(new IdReplay(client, dataset), longAgo, _ -> {}, waits::add);
-        assertThat(FileWrite.run(client, dataset, file, InputOptions.defaults(), RULES, guard))
+        assertThat(FileWrite.run(client, dataset, InputFiles.find(List.of(file)), RULES, guard))
                 .isEqualTo(2);
         return waits;
     }
