@@ -11,7 +11,7 @@ trip.
 **Fix.** They take turns only at a key that both have in flight.
 
 **Options.** Sending a plain write over the sequence's connection would need no turns, but its failure would halt the sequence. So
-a key that both write all the time still gets one turn for each round trip.
+a key that both write all the time still got one turn for each round trip, until [H71](H71-one-shared-key-starves-the-dataset.md).
 
 **Cost.** An entry in a map for each key in flight. That was not timed.
 

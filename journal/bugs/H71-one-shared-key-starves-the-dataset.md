@@ -8,18 +8,29 @@ were refused as `OVERLOADED`.
 **Cause.** A batch waited for its turn at the head of the dataset's queue, so the waits added up for all. The fix of H60 had only
 made them rarer.
 
-**Fix.** `KeyTurns` lets a batch wait for those alone that share a key or its sequence. One whose turn comes after 10 s is refused
-by itself.
+**First fix.** `KeyTurns` lets a batch wait for those alone that share a key or its sequence. One whose turn comes after 10 s is refused
+by itself. In the script no write of another key failed any more, against 1,000 of 3,000 before. But about 100 of the shared key's own
+300 did, since it still got one turn for each round trip.
 
-**Options.** Sending a plain write over the sequence's connection ties their failures together, and does nothing for two
-sequences. A second queue for contended batches would still make one turn a round trip across all keys.
+**Second fix.** A batch that meets a sequence's writes at a key follows them on that connection, as a guest. It stops at its first
+failure, so it keeps every way's promises.
 
-**Cost.** A key that both write all the time still gets one turn for each round trip, since nothing else orders two connections.
-Not timed.
+| Rule | Why |
+|---|---|
+| The whole batch goes along | Its other keys would stay on the plain connection, and the sequence's next batch would wait for them |
+| Of two sequences the older carries, and the younger stays with it | Without that, two sequences of 500 writes a second over 1,000 keys still fell behind |
+| A guest waits until the sequence has let go of the write before it | `WindowOrder` may be holding that back |
+| A guest doesn't pass through its host's `WindowOrder` | A missed window stops only its own sequence |
+| A window counts as begun only if that was known when its write was sent | A later answer may now be from another connection |
+| A connection that has failed or is closed takes no new guest, and ends after its last | `close` neither fails another's write nor waits for it |
 
-**Test.** `WriteSequenceTest.aKeyWhoseTurnsPileUpKeepsItsOrderAndHoldsUpNoOther`, which failed before.
+**Options.** A sequence can't use the plain connection, which goes on after a failure. Moving all of a dataset's writes at the first
+meeting is simpler, but ties unrelated keys to the sequence. A second queue would still make one turn a round trip.
 
-**Partly fixed.** In the script no write of another key fails any more, against 1,000 of 3,000 before. It still exits with 1, since
-about 100 of the shared key's own 300 are refused. Ending that needs plain writes to ride on the sequence's connection, and with it a
-close that waits for them and a rule for their failures. That was designed and not built.
-`WriteSequenceTest.aKeyTakesMoreTurnsThanThereAreRoundTrips` is expected to fail.
+**Cost.** If the log fails one write on a shared connection, those behind it fail too, whoever made them, and its sequences halt. Not timed.
+
+**Test.** `WriteSequenceTest.aKeyTakesMoreTurnsThanThereAreRoundTrips` and `SharedConnectionTest`, which fail without guests. That also checks
+order and holes under random failures, windows and closes.
+
+**Rerun.** The tester's script is lost. In a new one on a local cluster, two sequences and plain writes share a key for 18,000 batches.
+15,907 failed before and none after, in one run each, and every key ended with its last value.

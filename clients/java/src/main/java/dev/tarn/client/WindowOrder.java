@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +24,7 @@ final class WindowOrder {
             .setUntilMs(Long.MAX_VALUE)
             .build();
 
-    private record Pending(AppendWindow window, CompletableFuture<Void> turn) {}
+    private record Pending(AppendWindow window, CompletableFuture<Void> turn, CompletableFuture<?> sent) {}
 
     private static final class Partition {
         final Deque<Pending> waiting = new ArrayDeque<>();
@@ -33,9 +34,11 @@ final class WindowOrder {
         int unjudged;
         /** Of the last write that was sent. No earlier one that is unjudged can miss its own without it. */
         AppendWindow window = ALWAYS;
+        /** Whether that window had begun by then. A later answer may be of another connection, and prove nothing. */
+        boolean begun;
 
         boolean admits(AppendWindow next) {
-            return unjudged == 0 || (window.getFromMs() <= reachedMs && next.getUntilMs() <= window.getUntilMs());
+            return unjudged == 0 || (begun && next.getUntilMs() <= window.getUntilMs());
         }
     }
 
@@ -43,6 +46,7 @@ final class WindowOrder {
     private final Lifetime lifetime;
     private final Map<Integer, Partition> partitions = new HashMap<>();
     private boolean halted;
+    private int held;
 
     WindowOrder(Loop loop, Lifetime lifetime) {
         this.loop = loop;
@@ -52,35 +56,42 @@ final class WindowOrder {
     synchronized CompletableFuture<Log.Saved> append(
             int partition, StreamRecord record, Supplier<CompletableFuture<Log.Saved>> append) {
         Partition line = partitions.computeIfAbsent(partition, unused -> new Partition());
-        Pending write = new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, new CompletableFuture<>());
-        CompletableFuture<Log.Saved> result = write.turn.thenCompose(turn -> CompletableFuture.completedFuture(append)
-                .thenCompose(Supplier::get)
-                .whenComplete((saved, failure) ->
-                        judged(line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
-        line.waiting.add(write);
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        CompletableFuture<CompletableFuture<Log.Saved>> sent =
+                turn.thenApply(due -> CompletableFuture.completedFuture(append)
+                        .thenCompose(Supplier::get)
+                        .whenComplete((saved, failure) -> judged(
+                                line, failure == null && AppendWindows.admit(record, saved.appendTimeMs()), saved)));
+        line.waiting.add(new Pending(record.hasWindow() ? record.getWindow() : ALWAYS, turn, sent));
+        held++;
         advance(line);
-        if (!write.turn.isDone()) {
-            var unused = lifetime.bound(write.turn);
+        if (!turn.isDone()) {
+            var unused = lifetime.bound(turn);
         }
-        return result;
+        return sent.thenCompose(Function.identity());
     }
 
-    /** Completes once the writes that wait now have had their turn. */
+    /** Completes once the writes that wait now have been sent or refused. */
     synchronized CompletableFuture<Void> sent() {
+        if (held == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
         return CompletableFuture.allOf(partitions.values().stream()
                 .filter(line -> !line.waiting.isEmpty())
-                .map(line -> line.waiting.getLast().turn.exceptionally(refused -> null))
+                .map(line -> line.waiting.getLast().sent.exceptionally(refused -> null))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     private synchronized void advance(Partition line) {
         while (!line.waiting.isEmpty() && (halted || line.admits(line.waiting.element().window))) {
             Pending write = line.waiting.remove();
+            held--;
             if (halted) {
                 write.turn.completeExceptionally(WriteSequence.halted());
             } else {
                 line.unjudged++;
                 line.window = write.window;
+                line.begun = write.window.getFromMs() <= line.reachedMs;
                 write.turn.complete(null);
             }
         }

@@ -58,7 +58,7 @@ final class WriteQueue {
         @Nullable
         EncodedWrites encoded();
 
-        Writer.Way way();
+        Way way();
 
         /** Whether it is encoded, and its dataset is open for all that it holds. If not, it must be prepared. */
         boolean isReady();
@@ -67,7 +67,7 @@ final class WriteQueue {
         CompletableFuture<EncodedWrites> prepare();
 
         /** Must report the index of each write whose append has ended, before the result completes. */
-        CompletableFuture<WriteResult> send(EncodedWrites writes, IntConsumer ended);
+        CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended);
     }
 
     private static final class Waiter {
@@ -147,7 +147,7 @@ final class WriteQueue {
     CompletableFuture<WriteResult> submit(String dataset, Batch batch) {
         EncodedWrites writes = batch.encoded();
         if (writes != null && writes.records.length == 0) {
-            return batch.send(writes, index -> {});
+            return batch.send(writes, batch.way(), index -> {});
         }
         long bytes = writes == null ? UNENCODED_BYTES : writes.bytes();
         boolean ready = batch.isReady();
@@ -310,18 +310,27 @@ final class WriteQueue {
         IntConsumer ended = index -> ended(lane, ticket, writes, index);
         KeyTurns.Wait wait = ticket.waits;
         if (wait == null) {
-            return batch.send(writes, ended);
+            CompletableFuture<WriteResult> result = batch.send(writes, ticket.via, ended);
+            release(ticket);
+            return result;
         }
         return lifetime.bound(wait.due().thenRunAsync(() -> {}, loop))
                 .handle((due, closed) -> {
                     if (closed == null && loop.nowMs() - sinceMs < PATIENCE_MS) {
-                        return batch.send(writes, ended);
+                        return batch.send(writes, ticket.via, ended);
                     }
                     IntStream.range(0, writes.records.length).forEach(ended);
                     return completedFuture(closed != null ? unsent(closed) : outOfTurns());
                 })
-                .whenComplete((result, failure) -> wait.sent().complete(null))
+                .whenComplete((result, failure) -> {
+                    release(ticket);
+                    wait.sent().complete(null);
+                })
                 .thenCompose(Function.identity());
+    }
+
+    private static void release(KeyTurns.Ticket ticket) {
+        var unused = ticket.own.released().thenRun(() -> ticket.released.complete(null));
     }
 
     private synchronized void ended(Lane lane, KeyTurns.Ticket ticket, EncodedWrites writes, int index) {
@@ -400,7 +409,7 @@ final class WriteQueue {
     private static WriteResult outOfTurns() {
         return WriteResult.refused(TarnException.remote(
                 ErrorCode.OVERLOADED,
-                "Nothing was written: a sequence and other writes take turns at a key faster than the log saves them"));
+                "Nothing was written: it waited too long for earlier writes to one of its keys, or of its sequence"));
     }
 
     /** Whatever became of a command that the batch needed, the batch itself was not sent. */

@@ -1,7 +1,5 @@
 package dev.tarn.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -13,18 +11,18 @@ import java.util.function.Function;
 /**
  * Writes that stop at the first failure: none is saved without all the earlier ones of its key. So if they have ids,
  * sending them all again in a new sequence gives the result of one clean run. It has its own connection to the log,
- * and is for one thread at a time.
+ * which the client's other writes share where they meet its own at a key. It is for one thread at a time.
  */
 public final class WriteSequence implements AutoCloseable {
     private final String name;
     private final Writer writer;
-    private final Writer.Way way;
+    private final Way way;
     /** Batches that reached the log. One that is refused on the way stops the count, and so all after it. */
     private final AtomicLong sent = new AtomicLong();
 
     private long submitted;
 
-    WriteSequence(String name, Writer writer, Writer.Way way) {
+    WriteSequence(String name, Writer writer, Way way) {
         this.name = name;
         this.writer = writer;
         this.way = way;
@@ -32,7 +30,7 @@ public final class WriteSequence implements AutoCloseable {
 
     /** As {@link RawDataset#room}, and once no write waits for the verdict on an earlier one's window. */
     public CompletableFuture<Void> room() {
-        return requireNonNull(way.order()).sent().thenCompose(sent -> writer.room(name));
+        return way.released().thenCompose(sent -> writer.room(name));
     }
 
     /** The function encodes a batch of at least one. If it throws, it is called again with a dataset that is up to date. */
@@ -54,9 +52,13 @@ public final class WriteSequence implements AutoCloseable {
         return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since earlier ones failed");
     }
 
+    static TarnException closed() {
+        return new TarnException(ErrorCode.UNAVAILABLE, "The writes were not sent, since their sequence is closed");
+    }
+
     /** Wait for the writes first, or their outcome may be unknown. */
     @Override
     public void close() {
-        way.log().close();
+        way.close();
     }
 }

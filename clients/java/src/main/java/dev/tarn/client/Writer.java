@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -43,9 +44,6 @@ final class Writer {
             BooleanSupplier inTurn,
             Way way) {}
 
-    /** A connection to the log, which keeps the order only of its own writes. A sequence has a {@link WindowOrder}. */
-    record Way(Log log, @Nullable WindowOrder order) {}
-
     private static final int PACKERS = 64;
 
     private final Loop loop;
@@ -56,6 +54,7 @@ final class Writer {
     private final Commands commands;
     private final Handover handover;
     private final WriteQueue queue;
+    private final AtomicLong sequences = new AtomicLong();
     private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
     /** Datasets that share one may try a few values more or fewer. */
     private final List<PutPacker> packers =
@@ -66,7 +65,7 @@ final class Writer {
         this.loop = loop;
         this.log = log;
         this.lifetime = lifetime;
-        plain = new Way(log, null);
+        plain = Way.plain(log);
         this.control = control;
         this.commands = commands;
         queue = new WriteQueue(
@@ -83,12 +82,13 @@ final class Writer {
 
     /** @param inTurn is asked once nothing else keeps the batch from the log, and may refuse it */
     CompletableFuture<WriteResult> write(
-            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way via) {
-        return submit(new Request(name, List.of(), encoder, null, inTurn, via));
+            String name, Function<Dataset, List<Write>> encoder, BooleanSupplier inTurn, Way way) {
+        return submit(new Request(name, List.of(), encoder, null, inTurn, way));
     }
 
     WriteSequence sequence(String name) {
-        return new WriteSequence(name, this, new Way(log.haltingOnFailure(), new WindowOrder(loop, lifetime)));
+        WindowOrder order = new WindowOrder(loop, lifetime);
+        return new WriteSequence(name, this, Way.sequence(log.haltingOnFailure(), order, sequences.incrementAndGet()));
     }
 
     private CompletableFuture<WriteResult> submit(Request request) {
@@ -196,14 +196,15 @@ final class Writer {
                         || States.inFormat(control.state(), writes.format()));
     }
 
-    private static CompletableFuture<Long> append(Way way, Topic topic, EncodedWrites writes, int index) {
+    private static CompletableFuture<Long> append(Way way, Way via, Topic topic, EncodedWrites writes, int index) {
         StreamRecord record = writes.writes.get(index).record();
         int partition = writes.partitions[index];
         if (way.order == null && !record.hasWindow()) {
-            return way.log.append(topic, partition, writes.records[index]);
+            return via.watch(via.log.append(topic, partition, writes.records[index]));
         }
-        Supplier<CompletableFuture<Log.Saved>> append =
-                () -> way.log.appendTimed(topic, partition, writes.records[index]);
+        Supplier<CompletableFuture<Log.Saved>> append = () -> way.isClosed()
+                ? CompletableFuture.failedFuture(WriteSequence.closed())
+                : via.watch(via.log.appendTimed(topic, partition, writes.records[index]));
         return (way.order == null ? append.get() : way.order.append(partition, record, append)).thenApply(saved -> {
             if (!AppendWindows.admit(record, saved.appendTimeMs())) {
                 throw new TarnException(
@@ -222,7 +223,7 @@ final class Writer {
         return handedOver.thenRun(() -> session.observe(partition, position));
     }
 
-    private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, IntConsumer ended) {
+    private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, Way via, IntConsumer ended) {
         Session session = request.session();
         Topic topic = Topic.stream(writes.dataset);
         TarnException refusal = WriteRefusals.of(
@@ -236,8 +237,9 @@ final class Writer {
         for (int i = 0; i < writes.records.length; i++) {
             int partition = writes.partitions[i];
             int index = i;
-            CompletableFuture<Long> appended =
-                    refusal == null ? append(request.way(), topic, writes, i) : CompletableFuture.failedFuture(refusal);
+            CompletableFuture<Long> appended = refusal == null
+                    ? append(request.way(), via, topic, writes, i)
+                    : CompletableFuture.failedFuture(refusal);
             CompletableFuture<Long> saved = appended.whenComplete((offset, failure) -> ended.accept(index));
             CompletableFuture<Long> counted = saved.thenApply(offset -> pastCuts(writes.dataset, partition, offset));
             CompletableFuture<?> done = session == null
@@ -294,8 +296,8 @@ final class Writer {
         }
 
         @Override
-        public CompletableFuture<WriteResult> send(EncodedWrites writes, IntConsumer ended) {
-            return Writer.this.send(writes, request, ended);
+        public CompletableFuture<WriteResult> send(EncodedWrites writes, Way via, IntConsumer ended) {
+            return Writer.this.send(writes, request, via, ended);
         }
     }
 }

@@ -200,10 +200,11 @@ class WriteOverloadTest {
                 client.admin().state().getDatasetsOrThrow("d"),
                 List.of(Write.put(HOT, new byte[4 << 20])),
                 record -> record);
+        Way plain = Way.plain(cluster.log);
         WriteQueue.Batch neverSaved = new WriteQueue.Batch() {
             @Override
-            public Writer.Way way() {
-                return new Writer.Way(cluster.log, null);
+            public Way way() {
+                return plain;
             }
 
             @Override
@@ -222,7 +223,7 @@ class WriteOverloadTest {
             }
 
             @Override
-            public CompletableFuture<WriteResult> send(EncodedWrites unused, IntConsumer ended) {
+            public CompletableFuture<WriteResult> send(EncodedWrites unused, Way via, IntConsumer ended) {
                 sent.incrementAndGet();
                 return new CompletableFuture<>();
             }

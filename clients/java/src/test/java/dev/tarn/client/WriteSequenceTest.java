@@ -3,7 +3,6 @@ package dev.tarn.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.client.WriteResult.Outcome;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import java.util.ArrayList;
@@ -19,7 +18,8 @@ class WriteSequenceTest {
     /** The connection of each record that the log has taken. */
     private final List<String> taken = new ArrayList<>();
 
-    private final RawDataset data = cluster.connect(new Connection("plain", 1)).raw("d");
+    private final Connection plain = new Connection("plain", 1);
+    private final RawDataset data = cluster.connect(plain).raw("d");
     private final WriteSequence sequence = data.sequence();
 
     @Test
@@ -27,8 +27,9 @@ class WriteSequenceTest {
         cluster.await(data.writeAsync(List.of(put())));
         var first = sequence.writeAsync(dataset -> List.of(put()));
         var second = data.writeAsync(List.of(put()));
-        cluster.await(CompletableFuture.allOf(first, second));
-        assertThat(taken).containsExactly("plain", "sequence", "plain");
+        cluster.await(second).requireSaved();
+        assertThat(first).isCompletedWithValueMatching(WriteResult::saved);
+        assertThat(taken).containsExactly("plain", "sequence", "sequence");
     }
 
     @Test
@@ -46,30 +47,23 @@ class WriteSequenceTest {
     }
 
     @Test
-    void aKeyWhoseTurnsPileUpKeepsItsOrderAndHoldsUpNoOther() {
+    void aWriteWhoseTurnComesTooLateIsRefusedAndHoldsUpNoOtherKey() {
         cluster.await(data.writeAsync(List.of(put())));
-        List<CompletableFuture<WriteResult>> shared = new ArrayList<>();
-        for (int i = 0; i < 400; i++) {
-            shared.add(sequence.writeAsync(dataset -> List.of(put())));
-            shared.add(data.writeAsync(List.of(put())));
-        }
+        plain.delayMs = WriteQueue.PATIENCE_MS + 1;
+        var slow = data.writeAsync(List.of(put()));
+        plain.delayMs = 1;
+        var late = sequence.writeAsync(dataset -> List.of(put()));
         long startMs = cluster.loop.nowMs();
         cluster.await(data.writeAsync(List.of(Write.put(new byte[] {2}, KEY)))).requireSaved();
         assertThat(cluster.loop.nowMs() - startMs).isLessThan(20);
 
-        taken.clear();
-        List<Outcome> outcomes =
-                shared.stream().map(result -> cluster.await(result).outcome()).toList();
-        assertThat(outcomes.subList(0, 300)).containsOnly(Outcome.SAVED);
-        assertThat(outcomes.subList(taken.size(), outcomes.size())).isNotEmpty().containsOnly(Outcome.REFUSED);
-        for (int i = 0; i < taken.size(); i++) {
-            assertThat(taken.get(i)).isEqualTo(i % 2 == 0 ? "sequence" : "plain");
-        }
+        cluster.await(slow).requireSaved();
+        assertThat(cluster.await(late).outcome()).isEqualTo(Outcome.REFUSED);
         cluster.await(data.writeAsync(List.of(put()))).requireSaved();
+        assertThat(taken).containsExactly("plain", "plain", "plain", "plain");
     }
 
     @Test
-    @KnownBug(value = "H71", failsWith = "the writes of a key that both ways share")
     void aKeyTakesMoreTurnsThanThereAreRoundTrips() {
         List<CompletableFuture<WriteResult>> shared = new ArrayList<>();
         for (int i = 0; i < 400; i++) {
@@ -142,7 +136,7 @@ class WriteSequenceTest {
     /** The log's clock shows 10 ms for the first record, 20 for the second, and so on. */
     private final class Connection implements Log {
         private final String name;
-        private final long delayMs;
+        private long delayMs;
 
         Connection(String name, long delayMs) {
             this.name = name;

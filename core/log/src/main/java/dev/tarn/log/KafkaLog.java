@@ -143,4 +143,9 @@ public final class KafkaLog implements Log {
         appenders.values().forEach(Appender::close);
         readers.values().forEach(lane -> lane.forEach(Reader::close));
     }
+
+    @Override
+    public void closeSoon() {
+        Threads.daemon("tarn-log-close", this::close).start();
+    }
 }

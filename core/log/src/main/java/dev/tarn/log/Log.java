@@ -49,6 +49,11 @@ public interface Log extends AutoCloseable {
     @Override
     void close();
 
+    /** As {@link #close}, for a caller that must not wait for it. */
+    default void closeSoon() {
+        close();
+    }
+
     /** Reads one partition in order, a bounded amount ahead of its caller. */
     interface Cursor extends AutoCloseable {
         /**
