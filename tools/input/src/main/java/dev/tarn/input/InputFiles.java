@@ -3,7 +3,6 @@ package dev.tarn.input;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import dev.tarn.input.Folders.Found;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -127,24 +127,31 @@ public final class InputFiles implements AutoCloseable {
                 }
             }
         }
-        Multimaps.index(
-                        found.stream()
-                                .filter(file -> !file.inFolder())
-                                .map(Found::path)
-                                .iterator(),
-                        file -> requireNonNull(file.toAbsolutePath().getParent()))
-                .asMap()
-                .forEach((folder, named) -> {
-                    if (named.size() > 1 || named.stream().anyMatch(Shards::isNumbered)) {
-                        // A partitioned job keeps its markers above the name=value folders.
-                        for (Path job = folder; job != null; job = Shards.isPartition(job) ? job.getParent() : null) {
-                            if (!below.containsKey(job)) {
-                                Folders.requireFinished(job);
-                            }
-                            below.putAll(job, named);
-                        }
-                    }
-                });
+        SetMultimap<Path, Path> namedIn = LinkedHashMultimap.create();
+        paths.stream()
+                .filter(path -> !isPipe(path) && (!Files.isDirectory(path) || Shards.isPartition(path)))
+                .forEach(
+                        path -> namedIn.put(requireNonNull(path.toAbsolutePath().getParent()), path));
+        namedIn.asMap().forEach((folder, named) -> {
+            boolean wholeJob = named.size() > 1
+                    || named.stream().anyMatch(path -> !Files.isDirectory(path) && Shards.isNumbered(path));
+            if (!wholeJob && named.stream().noneMatch(Files::isDirectory)) {
+                return;
+            }
+            List<Path> parts = named.stream()
+                    .flatMap(path -> Files.isDirectory(path) ? below.get(path).stream() : Stream.of(path))
+                    .toList();
+            // A partitioned job keeps its markers above the name=value folders.
+            for (Path job = folder; job != null; job = Shards.isPartition(job) ? job.getParent() : null) {
+                if (!below.containsKey(job)) {
+                    Folders.requireFinished(job);
+                }
+                // One partition may be pushed by itself, whatever the table's summary lists.
+                if (wholeJob) {
+                    below.putAll(job, parts);
+                }
+            }
+        });
         below.asMap().forEach(Manifests::requireAll);
     }
 

@@ -55,10 +55,11 @@ final class Shards {
             long total = numbered.matches() ? Long.parseLong(numbered.group(3)) : 0;
             if (total == 0) {
                 numbered = COUNTED.matcher(name);
-                // A name=value folder has files only from the tasks that had such rows.
+                // A name=value folder has files only from the tasks that had such rows, unless it is a job's whole
+                // output.
                 if (!numbered.matches()
                         || !file.inFolder()
-                        || isPartition(folder)
+                        || (isPartition(folder) && !Files.exists(file.path().resolveSibling(JobMarkers.SUCCESS)))
                         || JobMarkers.isListed(file.path())) {
                     continue;
                 }

@@ -127,6 +127,31 @@ class UnfinishedFolderTest {
     }
 
     @Test
+    void namedPartitionsAreCheckedAsTheirJobsFolderIs() throws IOException {
+        rows("day=1/part-00000.csv", "day=2/part-00001.csv");
+        List<Path> days = written.stream().map(Path::getParent).toList();
+        write("_temporary/0/part-00002.csv", "");
+        for (List<Path> named : List.of(days, days.subList(0, 1))) {
+            assertThatThrownBy(() -> Loaded.from(keyedBy("id"), named, null, null))
+                    .hasMessageContaining("has not finished");
+        }
+
+        write("_SUCCESS", "{\"filenames\":[\"/night/day=3/part-00002.csv\"]}");
+        assertThatThrownBy(() -> Loaded.from(keyedBy("id"), days, null, null)).hasMessageContaining("lacks part-00002");
+        assertThat(Loaded.from(keyedBy("id"), days.getFirst()).rows())
+                .as("one day of a table, whose summary is of another")
+                .hasSize(1);
+    }
+
+    @Test
+    void aPartitionsFolderMayHaveHolesUnlessItIsAJobsWholeOutput() throws IOException {
+        rows("day=1/part-00001.csv", "day=1/part-00003.csv");
+        assertThat(load().rows()).hasSize(2);
+        write("day=1/_SUCCESS", "");
+        assertThatThrownBy(this::load).hasMessageContaining("has 2 of 4 shards");
+    }
+
+    @Test
     void aCommitThatListsThePartsShowsAHoleToBeHarmless() throws IOException {
         rows("part-00000-tid-2-a.csv", "part-00002-tid-2-a.csv");
         write("_committed_2", "{\"added\":[\"part-00000-tid-2-a.csv\",\"part-00002-tid-2-a.csv\"]}");

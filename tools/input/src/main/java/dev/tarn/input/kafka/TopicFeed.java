@@ -293,7 +293,9 @@ final class TopicFeed {
             return;
         }
         assigned.forEach((source, progress) -> {
-            if (progress.markSaved() || inBatch.contains(source)) {
+            // Also past aborted messages alone, since other members may wait for the group to reach the end.
+            boolean moved = position(source) != progress.saved().offset();
+            if (progress.markSaved() || moved) {
                 saved.put(source, group.offset(progress.saved(), progress, null));
             }
         });

@@ -176,6 +176,27 @@ class TopicFeedTest {
     }
 
     @Test
+    void commitsPastAnAbortedTransactionAtTheEndAsOtherMembersWaitForThat() {
+        World world = new Events() {
+            @Override
+            void mayCrash() {}
+
+            @Override
+            public void checkHole(TopicPartition source, long ageMs) {}
+        };
+        World.Member member = world.new Member();
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+        TopicFeed feed = new TopicFeed(
+                member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
+        Map<TopicPartition, Long> ends = Maps.transformValues(ENDS, end -> end + 5);
+        for (int step = 0; step < 300; step++) {
+            member.aborted = step < 200 ? 0 : 5;
+            feed.step(ends, 0);
+        }
+        assertThat(group.hasReached(ends)).isTrue();
+    }
+
+    @Test
     void aRowThatAnEarlierReleaseLeftOutOfItsBatchStaysOut() {
         Events world = new Events();
         PARTITIONS.forEach(source -> world.commits.put(
@@ -471,6 +492,8 @@ class TopicFeedTest {
             final Set<TopicPartition> paused = new HashSet<>();
             ConsumerRebalanceListener listener;
             boolean fenced = true;
+            /** Offsets after the last message. */
+            int aborted;
 
             Member() {
                 super("earliest");
@@ -508,7 +531,7 @@ class TopicFeedTest {
                                         new RecordHeaders(),
                                         Optional.empty()));
                     }
-                    positions.put(source, to);
+                    positions.put(source, to < MESSAGES ? to : MESSAGES + aborted);
                 }
                 return new ConsumerRecords<>(
                         polled, Map.copyOf(Maps.transformValues(positions, OffsetAndMetadata::new)));
