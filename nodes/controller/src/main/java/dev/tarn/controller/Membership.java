@@ -27,6 +27,7 @@ final class Membership {
 
     private static final long GONE_AFTER_MS = 30_000;
     private static final long CALM_AFTER_MS = 5_000;
+    private static final long FRESH_LAG_MS = 10_000;
 
     /** With this share of the servers down, the cause is likelier the network or the power than the servers. */
     private static final double MASS_OUTAGE = 0.3;
@@ -153,6 +154,7 @@ final class Membership {
             if (before.getDatasetId() != after.getDatasetId()
                     || before.getPartition() != after.getPartition()
                     || before.getServing() != after.getServing()
+                    || isFresh(before) != isFresh(after)
                     || before.getHalted() != after.getHalted()
                     || before.getOutOfRoom() != after.getOutOfRoom()
                     || !before.getOutgrown().equals(after.getOutgrown())
@@ -161,6 +163,10 @@ final class Membership {
             }
         }
         return true;
+    }
+
+    static boolean isFresh(ReplicaReport replica) {
+        return replica.getLagMs() < FRESH_LAG_MS;
     }
 
     /** Judges the silent and the strained, and returns whether any verdict changed. */

@@ -24,7 +24,6 @@ final class ReplicaWatch implements Readiness {
     private static final long REVIEW_MS = 5_000;
     private static final long STUCK_AFTER_MS = 120_000;
     private static final long SHUNNED_FOR_MS = 600_000;
-    private static final long WELL_LAG_MS = 10_000;
 
     /** Less than a step of a copy, and more than heartbeats add. */
     private static final long PROGRESS_BYTES = 1 << 20;
@@ -91,10 +90,7 @@ final class ReplicaWatch implements Readiness {
 
     private boolean well(String server, long datasetId, int partition) {
         ReplicaReport report = membership.replica(server, datasetId, partition);
-        return report.getServing()
-                && !report.getOutOfRoom()
-                && report.getLagMs() < WELL_LAG_MS
-                && membership.up(server);
+        return report.getServing() && !report.getOutOfRoom() && Membership.isFresh(report) && membership.up(server);
     }
 
     private void blame(Replica replica) {
@@ -125,6 +121,11 @@ final class ReplicaWatch implements Readiness {
     @Override
     public boolean holds(String server, long datasetId, int partition, long pushId) {
         return membership.holds(server, datasetId, partition, pushId);
+    }
+
+    @Override
+    public boolean fresh(String server, long datasetId, int partition) {
+        return Membership.isFresh(membership.replica(server, datasetId, partition));
     }
 
     @Override

@@ -111,6 +111,20 @@ class ControllerTest {
         assertThat(List.of("east-s0", "west-s0", "central-s0")).allMatch(server -> replicasOn(server) == 9);
     }
 
+    /** As while the log holds a stream back, and waits to hear what that server has. */
+    @Test
+    void aDownServersReplicasStayUntilTheirSuccessorsAreFresh() {
+        cluster.servers.values().forEach(server -> server.standing = replica -> replica.setLagMs(60_000));
+        cluster.paused.add("east-s0");
+        loop.runFor(90_000);
+        assertThat(cluster.lines("east"))
+                .filteredOn(line -> line.getReplicasList().contains("east-s0"))
+                .hasSize(9);
+
+        cluster.servers.values().forEach(server -> server.standing = replica -> replica);
+        loop.runUntil(10_000, () -> replicasOn("east-s0") == 0);
+    }
+
     @Test
     void anIdleClusterAppendsOnlyHeartbeats() {
         loop.runFor(3000);

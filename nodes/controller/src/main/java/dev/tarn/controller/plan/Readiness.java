@@ -17,6 +17,9 @@ public interface Readiness {
     /** Whether the replica could serve a version made from that push. */
     boolean holds(String server, long datasetId, int partition, long pushId);
 
+    /** Whether the replica has lately had all that the log has saved. */
+    boolean fresh(String server, long datasetId, int partition);
+
     /** Whether its reads have lately been slow, or its live stream behind. */
     boolean strained(String server);
 

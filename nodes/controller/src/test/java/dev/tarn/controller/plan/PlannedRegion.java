@@ -162,6 +162,11 @@ final class PlannedRegion implements Readiness {
     }
 
     @Override
+    public boolean fresh(String server, long datasetId, int partition) {
+        return true;
+    }
+
+    @Override
     public boolean shunned(String server) {
         return false;
     }
