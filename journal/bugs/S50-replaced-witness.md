@@ -17,4 +17,5 @@ given up after 30 s as before.
 
 **Cost.** A move doesn't end while its partition's log is down, or its new replica lags.
 
-**Test.** `ControllerTest.aDownServersReplicasStayUntilTheirSuccessorsAreFresh`, which failed before.
+**Test.** `ControllerTest.aDownServersReplicasStayUntilTheirSuccessorsAreFresh`, which failed before. In the tester's script the stream now stays held,
+and the write is exported.

@@ -12,11 +12,35 @@ past the halted ones. A replica that was away then may still be further, so it s
 **Wrong guesses.** At first the log nodes asked the servers only after an override. But disks that are all rolled back together agree with each other, and need none.
 They then refused writes below the furthest replica that answered. That missed a server that was down, and ended when one fell silent.
 
-**Left.** A server that has the lost records, and has heard neither of the acceptance nor from the log, still takes a later session's position for one of its own history.
-No padding can pass a position that nobody knows. Sessions would have to carry the count of losses with each position, in tokens, requests and caches. That was not built. A smaller way, also untried: let the acceptance make a new
-version, and a write raise its session to that, since a server that lacks a session's version already refuses it.
-
 **Cost.** That of O4. After an acceptance, sessions' reads are retried for the moment that each replica takes to check.
 
 **Test.** `LossFenceTest`, and `LostRecordsTest.aStoreFromBeforeAnAcceptedLossServesNoSessionUntilItHasMatchedTheLog`, which failed before the fix.
-`aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession` is expected to fail.
+
+## A server that had not heard of the acceptance
+
+**How it showed.** The only server with the lost records was paused through `accept-loss`, and woke while the controllers and the other servers
+were paused. It gave a lost value to a session that had since overwritten it, also to one whose gateway had slept with it.
+
+**Cause.** No padding can pass a position that nobody knows, so that server took the session's position for one of its own history.
+
+**Fix.** An acceptance makes a new version, and a server that lacks a session's version already refuses it. Each way to a later position leads to that version:
+
+| A session | How |
+|---|---|
+| Reads | A replica waits at the acceptance's heartbeat until it has heard of it. Its followers and embedded readers already need the same count of losses |
+| Writes | The write raises its version floor. Where no replica has halted, the acceptance is now recorded 2.5 s before the log goes on, so a control state of that age shows it |
+| Writes by an older state | A heartbeat with the writer's count of losses follows. The log refuses one that is behind, and the write's outcome is then unknown |
+| Hits a `ReadCache` | Entries are by version. After a loss, one counts only for the position that its replica was asked for, as that may not have matched the log yet |
+
+**Options.** A count of losses in tokens would be refused by earlier clients, and would have to be in requests and caches too. It leaves the stale
+writer as it is. A jump of the offsets would need no client's help, but every check of the log takes a gap for damage.
+
+**Limits.** It needs format 3 and an upgraded writer, though the reader and the stale server may be older. The log answers a stale writer from its
+own control state, so a leader that has heard no controller or informed server since the acceptance lets it pass. An existing Kafka does too ([O5](O5-existing-kafka.md)).
+
+**Cost.** `accept-loss` is refused during a canary, which has the next number. Without a halted replica it takes 2.5 s longer, in which sessions' reads
+wait. Clients fetch their cached values again. While the controllers are down, a session's write takes 10 ms and one append more. Log nodes look
+through the batches of a dataset that has had a loss. None of that was timed. The dataset and the heartbeat each have a new field.
+
+**Test.** `AcceptedLossTest.aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession`, in place of the expected failure, and cases in `LostRecordsTest`,
+`ReleasesTest`, `LostOffsetsTest`, `WriteTest` and `ReadCacheTest`. All failed before. The run above now ends in `SESSION_AHEAD`, with and without halted replicas.

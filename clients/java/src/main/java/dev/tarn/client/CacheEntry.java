@@ -39,8 +39,8 @@ final class CacheEntry {
     }
 
     /** Each of the two is true by itself, so threads that race can only lose a hit. */
-    CacheEntry confirmed(long minPosition, long asOfMs) {
-        reached = Math.max(position, minPosition);
+    CacheEntry confirmed(long replicaReached, long asOfMs) {
+        reached = replicaReached;
         freshAsOfMs = asOfMs;
         return this;
     }

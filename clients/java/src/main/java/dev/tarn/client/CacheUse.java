@@ -43,7 +43,7 @@ final class CacheUse {
 
     void onConfirmed(int key, long freshAsOfMs) {
         if (cache.answersAlone() && entries[key] != null) {
-            entries[key].confirmed(batch.minPositions[key], freshAsOfMs);
+            entries[key].confirmed(reached(entries[key], key), freshAsOfMs);
         }
     }
 
@@ -54,8 +54,13 @@ final class CacheUse {
         }
         if (cache.answersAlone() || (answers.arrays[key] != null && isWorthHolding(answers, key))) {
             CacheEntry entry = new CacheEntry(batch.dataset.getId(), view, batch.keys[key], answers, key);
-            cache.entries.put(entry.confirmed(batch.minPositions[key], freshAsOfMs), batch.hashes[key]);
+            cache.entries.put(entry.confirmed(reached(entry, key), freshAsOfMs), batch.hashes[key]);
         }
+    }
+
+    /** After a loss, only a replica that was asked for a position is sure to count in the log as it is now. */
+    private long reached(CacheEntry entry, int key) {
+        return Math.max(batch.minPositions[key], batch.dataset.getLossesAccepted() > 0 ? 0 : entry.position);
     }
 
     /** Values that are newer than those held are, and those of other keys that are known to repeat. */

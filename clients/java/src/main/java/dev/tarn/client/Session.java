@@ -131,8 +131,9 @@ public final class Session {
         }
     }
 
-    /** For a session that is bound. */
-    synchronized void observe(int partition, long position) {
+    /** For a session that is bound, and a write that must not be looked for below that version. */
+    synchronized void observe(long version, int partition, long position) {
+        versionFloor = Math.max(versionFloor, version);
         positions[partition] = Math.max(positions[partition], position);
     }
 

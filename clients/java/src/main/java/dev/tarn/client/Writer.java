@@ -53,6 +53,7 @@ final class Writer {
     private final ControlView control;
     private final Commands commands;
     private final Handover handover;
+    private final LossNews losses;
     private final WriteQueue queue;
     private final AtomicLong sequences = new AtomicLong();
     private final boolean compresses = Boolean.parseBoolean(System.getProperty(PutPacker.ENABLED, "true"));
@@ -68,6 +69,7 @@ final class Writer {
         plain = Way.plain(log);
         this.control = control;
         this.commands = commands;
+        losses = new LossNews(loop, log, control, lifetime);
         queue = new WriteQueue(
                 loop,
                 lifetime,
@@ -220,7 +222,9 @@ final class Writer {
     private CompletableFuture<Void> join(Session session, Dataset dataset, int partition, long position) {
         CompletableFuture<Void> handedOver =
                 session.awaitsHandover() ? handover.await(dataset, partition, position) : completedFuture(null);
-        return handedOver.thenRun(() -> session.observe(partition, position));
+        return handedOver.thenAcceptBoth(
+                losses.versionFloor(dataset, partition),
+                (done, version) -> session.observe(version, partition, position));
     }
 
     private CompletableFuture<WriteResult> send(EncodedWrites writes, Request request, Way via, IntConsumer ended) {

@@ -121,6 +121,20 @@ class ReadCacheTest {
     }
 
     @Test
+    void aLostRecordsPositionDoesNotPassForThatOfALaterWrite() {
+        cluster.changeDataset("d", lossy -> lossy.setLossesAccepted(1));
+        cluster.loop.runFor(10);
+        stream(5, "lost");
+        read(keys(1), cached);
+
+        Session session = Session.implicit();
+        cluster.await(dataset.writeAsync(List.of(Write.put(bytes("k0"), bytes("own"))), session))
+                .requireSaved();
+        stream(1, "own");
+        assertThat(text(read(keys(1), in(session)))).containsExactly("own");
+    }
+
+    @Test
     void aSessionIsNotTakenBackWhenALaggingReplicaRefillsTheCache() {
         for (int otherKeys : List.of(1, 5000)) {
             Session session = new Session();

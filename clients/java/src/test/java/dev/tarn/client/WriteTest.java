@@ -18,6 +18,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -182,6 +183,31 @@ class WriteTest {
         cluster.log.setFault(Fault.REPLIES_LOST);
         assertThat(cluster.await(write).outcome()).isEqualTo(Outcome.UNKNOWN);
         cluster.await(bytes.getAsync(KEY, ReadOptions.in(session)));
+    }
+
+    @Test
+    void aWriterWithAnOldStateHasTheLogConfirmThatItMissedNoLoss() throws Exception {
+        cluster.await(bytes.writeAsync(List.of(PUT))).requireSaved();
+        cluster.change(state ->
+                state.setLogId(1).setFoundedOffset(state.getNextOffset()).setRaisedFormat(3));
+        cluster.changeDataset("d", dataset -> dataset.setLossesAccepted(2).setLossVersion(1));
+        loop.runFor(1000);
+        cluster.await(bytes.writeAsync(List.of(PUT), Session.implicit())).requireSaved();
+        assertThat(logged(1)).as("a recent state needs no heartbeat").isEqualTo(2);
+
+        cluster.cutOff = true;
+        loop.runFor(States.LOSS_NEWS_MS);
+        Session session = Session.implicit();
+        cluster.await(bytes.writeAsync(List.of(PUT, PUT), session)).requireSaved();
+        assertThat(logged(1)).isEqualTo(5);
+        assertThat(record(1, 4).getLossesAccepted()).isEqualTo(2);
+        assertThat(SessionToken.parse(session.token()).versionFloor()).isOne();
+
+        CompletableFuture<WriteResult> unconfirmed = bytes.writeAsync(List.of(PUT), session);
+        loop.runFor(5);
+        cluster.log.setFault(Fault.CUT_OFF);
+        assertThat(cluster.await(unconfirmed).failure()).hasMessageContaining("not part of the session");
+        assertThat(session.position(PARTITION)).isEqualTo(4);
     }
 
     @Test

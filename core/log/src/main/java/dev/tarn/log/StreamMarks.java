@@ -20,9 +20,17 @@ public final class StreamMarks {
         return append(log, dataset, partitions, heartbeat(dataset));
     }
 
-    /** The same in every partition, also in those that the log holds back after a loss. Those then go on. */
-    public static List<CompletableFuture<Log.Saved>> acceptLoss(Log log, Dataset dataset) {
-        byte[] heartbeat = mark(dataset).setAcceptsLoss(true).build().toByteArray();
+    /**
+     * The same in every partition, also in those that the log holds back after a loss. Those then go on.
+     *
+     * @param losses how many have been accepted with this one
+     */
+    public static List<CompletableFuture<Log.Saved>> acceptLoss(Log log, Dataset dataset, int losses) {
+        byte[] heartbeat = mark(dataset)
+                .setAcceptsLoss(true)
+                .setLossesAccepted(losses)
+                .build()
+                .toByteArray();
         return append(log, dataset, dataset.getSpec().getPartitions(), heartbeat);
     }
 
@@ -36,6 +44,14 @@ public final class StreamMarks {
     /** A record that changes nothing, and expires nothing. */
     public static byte[] heartbeat(Dataset dataset) {
         return mark(dataset).build().toByteArray();
+    }
+
+    /** One that a log node refuses if it knows of a loss that this state of the dataset hasn't accepted. */
+    public static byte[] checkLosses(Dataset dataset) {
+        return mark(dataset)
+                .setLossesAccepted(dataset.getLossesAccepted())
+                .build()
+                .toByteArray();
     }
 
     private static StreamRecord.Builder mark(Dataset dataset) {

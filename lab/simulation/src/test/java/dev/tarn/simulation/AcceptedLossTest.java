@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.Cut;
+import dev.tarn.client.RawDataset;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.Session;
 import dev.tarn.client.WriteResult;
 import dev.tarn.push.AsOf;
+import dev.tarn.verify.history.Keys;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,22 +97,51 @@ class AcceptedLossTest {
     }
 
     /** The server is further along than any other, so the padding can't know of its position. */
+    private static void loseAndAcceptWithout(Quiet quiet, SimServer away) {
+        long kept = writeWhatWillBeLost(quiet);
+        List<SimNode> others = quiet.world.nodes().stream()
+                .filter(node -> node instanceof SimServer && !node.equals(away))
+                .toList();
+        others.forEach(SimNode::crash);
+        fill(quiet, 2, 200);
+        quiet.runFor(5_000);
+        away.crash();
+        quiet.lose(quiet.stream(), kept);
+        others.forEach(SimNode::start);
+        accept(quiet);
+    }
+
+    @Test
+    void aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession() {
+        Quiet.play(quiet -> {
+            SimServer away = quiet.world.line("east", 0).getLast();
+            loseAndAcceptWithout(quiet, away);
+            Session writer = new Session();
+            quiet.tryPut(1, 11, writer).requireSaved();
+            quiet.runFor(2_000);
+            Session reader = new Session();
+            assertThat(quiet.read(1, ReadOptions.in(reader))).isEqualTo(11);
+
+            quiet.world.nodes().forEach(SimNode::crash);
+            away.start();
+            quiet.runFor(15_000);
+            // This client has only that server's state.
+            RawDataset stale = quiet.world.newClient("stale", "east").tarn().raw(Rows.DATASET);
+            quiet.await(stale.getAsync(Keys.bytes(1), ReadOptions.DEFAULT));
+            for (Session session : List.of(writer, reader)) {
+                ReadOptions options = ReadOptions.in(Session.fromToken(session.token()));
+                assertThatThrownBy(() -> quiet.await(stale.getAsync(Keys.bytes(1), options)))
+                        .hasStackTraceContaining("has caught up with the session");
+            }
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 600})
     void aServerThatWasAwayGivesUpTheLostRecordsToo(int laterWrites) {
         Quiet.play(quiet -> {
             SimServer away = quiet.world.line("east", 0).getLast();
-            long kept = writeWhatWillBeLost(quiet);
-            List<SimNode> others = quiet.world.nodes().stream()
-                    .filter(node -> node instanceof SimServer && !node.equals(away))
-                    .toList();
-            others.forEach(SimNode::crash);
-            fill(quiet, 2, 200);
-            quiet.runFor(5_000);
-            away.crash();
-            quiet.lose(quiet.stream(), kept);
-            others.forEach(SimNode::start);
-            accept(quiet);
+            loseAndAcceptWithout(quiet, away);
             quiet.put(1, 11);
             fill(quiet, 3, laterWrites);
             quiet.runFor(5_000);

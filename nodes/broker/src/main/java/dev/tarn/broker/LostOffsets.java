@@ -1,5 +1,6 @@
 package dev.tarn.broker;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
@@ -21,12 +22,17 @@ import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Gives no write an offset below a cut, as it would once the log has lost its end. No version would read that write.
- * Heartbeats still fill those offsets. Any thread may call.
+ * Heartbeats still fill those offsets. It also tells a writer that asks whether it has missed a loss, after which its
+ * offsets may be those of lost records. Any thread may call.
  */
 final class LostOffsets {
+    /** No heartbeat is larger, so few writes need parsing. */
+    private static final int HEARTBEAT_BYTES = 32;
+
     private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
     private final LongSupplier monotonicMs;
@@ -36,7 +42,15 @@ final class LostOffsets {
     private volatile Index index = new Index(ClusterState.getDefaultInstance(), Map.of());
 
     /** Every append looks its dataset up. */
-    private record Index(ClusterState state, Map<Long, Dataset> byId) {}
+    private record Index(ClusterState state, Map<Long, Known> byId) {}
+
+    /** @param losses those that were accepted, and one that is only reported */
+    private record Known(Dataset dataset, int losses) {
+        static Known of(ClusterState state, Dataset dataset) {
+            return new Known(
+                    dataset, dataset.getLossesAccepted() + (States.lossReported(state, dataset.getId()) ? 1 : 0));
+        }
+    }
 
     /** When, by the monotonic clock, the partition was first found to end below this cut. */
     private record Shortfall(long cut, long sinceMs) {}
@@ -57,9 +71,47 @@ final class LostOffsets {
     Optional<ApiException> objection(TopicPartition partition, long end, MemoryRecords records) {
         return layout.parse(partition.topic())
                 .filter(topic -> topic.kind() == Topic.Kind.STREAM)
-                .map(topic -> reached(topic, partition))
-                .filter(cut -> end < cut && !areAll(records, StreamRecord::hasHeartbeat))
-                .map(cut -> refusal(partition, cut));
+                .map(topic -> datasets().get(topic.datasetId()))
+                .filter(known ->
+                        partition.partition() < known.dataset().getSpec().getPartitions())
+                .flatMap(known -> objection(known, partition, end, records));
+    }
+
+    private Optional<ApiException> objection(Known known, TopicPartition partition, long end, MemoryRecords records) {
+        long cut = States.reached(known.dataset(), partition.partition());
+        if (end < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
+            return Optional.of(refusal(partition, cut));
+        }
+        return known.losses() > 0 && missesALoss(records, known.losses())
+                ? Optional.of(new PolicyViolationException(
+                        "The log has lost records of " + partition + ", and this writer hasn't heard of an acceptance"))
+                : Optional.empty();
+    }
+
+    /** Tarn's clients compress no batch. */
+    private static boolean missesALoss(MemoryRecords records, int losses) {
+        try {
+            for (RecordBatch batch : records.batches()) {
+                if (!batch.isCompressed() && Iterables.any(batch, record -> missesALoss(record, losses))) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (KafkaException malformed) {
+            return false;
+        }
+    }
+
+    private static boolean missesALoss(Record record, int losses) {
+        if (!record.hasValue() || record.valueSize() > HEARTBEAT_BYTES) {
+            return false;
+        }
+        try {
+            StreamRecord mark = StreamRecord.parseFrom(record.value());
+            return mark.hasLossesAccepted() && mark.getLossesAccepted() < losses && !mark.getAcceptsLoss();
+        } catch (InvalidProtocolBufferException malformed) {
+            return false;
+        }
     }
 
     /** A leader that was deposed without knowing it ends below later cuts too, and its writers should try the new one. */
@@ -74,22 +126,16 @@ final class LostOffsets {
                 : new NotLeaderOrFollowerException("This copy of " + partition + " ends below a cut");
     }
 
-    private long reached(Topic topic, TopicPartition partition) {
-        return Optional.ofNullable(datasets().get(topic.datasetId()))
-                .filter(dataset -> partition.partition() < dataset.getSpec().getPartitions())
-                .map(dataset -> States.reached(dataset, partition.partition()))
-                .orElse(0L);
-    }
-
     @SuppressWarnings("ReferenceEquality") // Comparing two states would take longer than the lookup.
-    private Map<Long, Dataset> datasets() {
+    private Map<Long, Known> datasets() {
         ClusterState now = state.get();
         Index known = index;
         if (known.state() != now) {
             known = new Index(
                     now,
                     now.getDatasetsMap().values().stream()
-                            .collect(Collectors.toMap(Dataset::getId, dataset -> dataset, (one, _) -> one)));
+                            .collect(Collectors.toMap(
+                                    Dataset::getId, dataset -> Known.of(now, dataset), (one, _) -> one)));
             index = known;
         }
         return known.byId();

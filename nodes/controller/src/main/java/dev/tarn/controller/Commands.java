@@ -93,14 +93,31 @@ final class Commands {
                 }));
     }
 
-    /** The stream is padded first, while the halted replicas still keep writes out. */
+    /**
+     * Padding lets the log go on, and no writer may get in that hasn't heard of the acceptance. Halted replicas keep writes
+     * out until then, so it comes first. Without any, only the log does, so it waits until the news has spread.
+     */
     private CompletableFuture<Long> acceptLoss(Command command) {
-        return log.catchUp()
-                .thenCompose(_ -> {
-                    rehearse(command);
-                    return padding.padStream(log.state(), dataset(command));
-                })
-                .thenComposeAsync(_ -> append(command), loop);
+        return log.catchUp().thenCompose(_ -> {
+            rehearse(command);
+            ClusterState before = log.state();
+            Dataset dataset = dataset(command);
+            if (States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3)) {
+                return padding.padStream(before, dataset, dataset.getLossesAccepted() + 1)
+                        .thenComposeAsync(_ -> append(command), loop);
+            }
+            return append(command)
+                    .thenCompose(offset -> after(States.LOSS_NEWS_MS)
+                            .thenCompose(_ -> padding.padStream(
+                                    before, dataset, dataset(command).getLossesAccepted()))
+                            .thenApply(_ -> offset));
+        });
+    }
+
+    private CompletableFuture<Void> after(long delayMs) {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        loop.schedule(delayMs, () -> due.complete(null));
+        return due;
     }
 
     /** A refusal from this controller's state may only mean that the state is behind, so it catches up and asks again. */

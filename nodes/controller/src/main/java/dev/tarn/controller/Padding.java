@@ -15,8 +15,12 @@ import java.util.stream.Stream;
 record Padding(Loop loop, Log log) {
     private static final int RECORDS_AT_ONCE = 8_192;
 
-    /** Past every position that a cut or a halted replica names. */
-    CompletableFuture<Void> padStream(ClusterState state, Dataset dataset) {
+    /**
+     * Past every position that a cut or a halted replica names.
+     *
+     * @param losses how many have been accepted with this one
+     */
+    CompletableFuture<Void> padStream(ClusterState state, Dataset dataset, int losses) {
         long[] named = IntStream.range(0, dataset.getSpec().getPartitions())
                 .mapToLong(partition -> States.reached(dataset, partition))
                 .toArray();
@@ -25,7 +29,7 @@ record Padding(Loop loop, Log log) {
                 .filter(lost -> lost.getDatasetId() == dataset.getId())
                 .forEach(lost -> named[lost.getPartition()] = Math.max(named[lost.getPartition()], lost.getPosition()));
         byte[] heartbeat = StreamMarks.heartbeat(dataset);
-        return StreamMarks.all(StreamMarks.acceptLoss(log, dataset)).thenCompose(marks -> {
+        return StreamMarks.all(StreamMarks.acceptLoss(log, dataset, losses)).thenCompose(marks -> {
             CompletableFuture<Void> padded = CompletableFuture.completedFuture(null);
             for (int i = 0; i < named.length; i++) {
                 int partition = i;

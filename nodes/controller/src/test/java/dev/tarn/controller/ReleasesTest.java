@@ -20,6 +20,7 @@ import dev.tarn.proto.Version;
 import dev.tarn.protocol.control.States;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Kept versions, rollbacks and canaries, through real controllers. Push ids count from 101, to tell them from numbers. */
@@ -173,9 +174,37 @@ class ReleasesTest {
         checkpoint(102);
         push(103);
         run(command().setAcceptLoss(Nothing.getDefaultInstance()));
-        assertThat(kept()).containsExactly("1=101", "3=103");
+        assertThat(kept()).containsExactly("1=101", "4=103");
         run(rollBack());
+        assertThat(name(current())).isEqualTo("5=101");
+    }
+
+    @Test
+    void noLossIsAcceptedDuringATrial() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        canary(102, "west");
+        assertThatThrownBy(() -> run(command().setAcceptLoss(Nothing.getDefaultInstance())))
+                .hasMessageContaining("tarn abort");
+
+        run(command().setAbortPush(AbortPush.newBuilder().setPushId(102)));
+        run(command().setAcceptLoss(Nothing.getDefaultInstance()));
         assertThat(name(current())).isEqualTo("4=101");
+        assertThat(cluster.dataset().getLossVersion()).isEqualTo(4);
+    }
+
+    @Test
+    void aStreamThatOnlyTheLogHoldsBackGoesOnOnceWritersHaveHeardOfTheAcceptance() {
+        create(DatasetSpec.newBuilder());
+        LongSupplier end = () -> cluster.join(cluster.admin.endOffsets(Topic.stream(FakeCluster.DATASET_ID), 1))
+                .getFirst();
+        var accepted = cluster.send("east-c1", command().setAcceptLoss(Nothing.getDefaultInstance()));
+        until(() -> cluster.dataset().getLossesAccepted() == 1);
+        cluster.loop.runFor(States.LOSS_NEWS_MS - 200);
+        assertThat(end.getAsLong()).isZero();
+
+        cluster.join(accepted);
+        assertThat(end.getAsLong()).isOne();
     }
 
     @Test
@@ -187,10 +216,10 @@ class ReleasesTest {
 
         for (int losses = 0; losses < 2; losses++) {
             run(command().setAcceptLoss(Nothing.getDefaultInstance()));
-            assertThat(kept()).containsExactly("1=101", "4=102");
+            assertThat(kept()).containsExactly("1=101", (4 + losses) + "=102");
         }
         run(rollBack());
-        assertThat(name(current())).isEqualTo("5=101");
+        assertThat(name(current())).isEqualTo("6=101");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.io.IOException;
@@ -172,13 +173,22 @@ class LostRecordsTest {
     }
 
     @Test
-    @KnownBug(value = "W56", failsWith = "the session's write is missed")
-    void aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession() {
-        TestServer w = rig.server("w");
-        long position = writeAnewWithout(w);
-        assertThat(rig.await(w.read(0, KEPT, position, 0)).outcomes()[0])
-                .as("the session's write is missed")
-                .isIn(Outcome.NOT_SERVING, Outcome.BEHIND);
+    void aReplicaReadsNothingThatFollowsAnAcceptedLossUntilItHasHeardOfIt() {
+        rig.controllerUp = false;
+        rig.loop.runFor(2_000);
+        rig.append(StreamRecord.newBuilder()
+                .setFormat(1)
+                .setHeartbeat(true)
+                .setAcceptsLoss(true)
+                .setLossesAccepted(1));
+        rig.put(KEPT, "new");
+        rig.loop.runFor(3_000);
+        assertThat(rig.server("w").text(0, KEPT)).isEqualTo("kept");
+
+        rig.change(dataset -> dataset.setLossesAccepted(1));
+        rig.controllerUp = true;
+        rig.loop.runFor(5_000);
+        assertThat(rig.server("w").text(0, KEPT)).isEqualTo("new");
     }
 
     /** The log loses two writes that the server has, and gives another their first offset. Returns the position after it. */

@@ -164,7 +164,7 @@ public final class ControlFold {
             case ACCEPT_LOSS -> {
                 DatasetRules.acceptLoss(state, dataset);
                 if (States.inFormat(state, 3)) {
-                    RollbackRules.leaveCheckpoints(dataset, offset);
+                    RollbackRules.renewAfterLoss(dataset, offset);
                     HorizonRules.reset(dataset, offset);
                 }
             }

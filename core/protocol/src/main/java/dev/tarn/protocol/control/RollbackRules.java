@@ -57,10 +57,12 @@ final class RollbackRules {
     }
 
     /**
-     * The log may have lost a checkpoint too, and one of release 0.2.0 needs writes after its cut that may be lost. So
+     * Makes a version that no server knows which still has the lost records, and so can't serve later sessions.
+     *
+     * <p>The log may have lost a checkpoint too, and one of release 0.2.0 needs writes after its cut that may be lost. So
      * the oldest kept version that reads the same takes the place of the current one, and none is left to roll back to.
      */
-    static void leaveCheckpoints(Dataset.Builder dataset, long offset) {
+    static void renewAfterLoss(Dataset.Builder dataset, long offset) {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
         long beneath = pushBeneath(dataset, States.currentVersion(dataset));
         retireCheckpointsOfOthers(dataset, beneath);
@@ -70,14 +72,16 @@ final class RollbackRules {
         Version oldest = Collections.min(
                 alike,
                 Comparator.comparingInt(version -> dataset.getPushesList().indexOf(push(dataset, version))));
-        if (oldest.equals(States.currentVersion(dataset))) {
-            return;
-        }
         if (dataset.hasCanary()) {
             throw Rejections.conflict("Region " + dataset.getCanary().getCanaryRegion() + " is trying a push of "
                     + name(dataset) + ". End that first, with `tarn abort`");
         }
-        VersionRules.restore(dataset, offset, oldest, States.currentVersion(dataset));
+        Optional<Version> wayBack = previous(dataset, oldest);
+        Version renewed = VersionRules.restore(dataset, offset, oldest, States.currentVersion(dataset));
+        dataset.setLossVersion(renewed.getNumber());
+        // A version of format 1 names none, and has now lost the number by which it is found.
+        wayBack.ifPresent(version ->
+                dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(version.getPushId()));
         alike.stream()
                 .filter(version -> !version.equals(oldest))
                 .forEach(version ->

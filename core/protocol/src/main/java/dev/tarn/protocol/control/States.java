@@ -32,6 +32,9 @@ public final class States {
     /** How often a server reports to its region's active controller, besides reporting each change at once. */
     public static final long REPORT_MS = 500;
 
+    /** No write follows an accepted loss within this time, unless the loss was reported. So a state of that age shows it. */
+    public static final long LOSS_NEWS_MS = 2_500;
+
     /** Of a partition in each region, unless its dataset asks for more. */
     public static final int FEWEST_REPLICAS = 3;
 

@@ -50,7 +50,9 @@ final class RecordScreen {
         require(record.getFormat() == StreamRecords.formatOf(record), "is in a format that the cluster doesn't use");
         require(record.getChangeCase() != StreamRecord.ChangeCase.CHANGE_NOT_SET, "has no change");
         if (record.hasHeartbeat()) {
-            return Optional.of(record);
+            // What follows an accepted loss must be read under the version that came with it.
+            boolean unheard = record.getLossesAccepted() > dataset.getLossesAccepted() && !schemasCurrent;
+            return unheard ? Optional.empty() : Optional.of(record);
         }
         byte[] key = record.getKey().toByteArray();
         require(placement.partition(key) == partition, "is misplaced");
