@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,38 @@ class RefetchTest {
         rig.loop.runFor(10_000);
 
         assertThat(credits(a)).isEqualTo(0);
+    }
+
+    @Test
+    void anOnlyCopyIsServedWhileTheLogHoldsItsStreamBack() throws IOException {
+        writeUnderTwoSchemas();
+        long lost = set(2, "credits");
+        rig.loop.runFor(1_000);
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        asAnEarlierReleaseLeftIt(a);
+        rig.memory.truncate(Rig.STREAM, 0, lost);
+        rig.memory.stall(Rig.STREAM, 0);
+        a.start();
+        rig.loop.runFor(10_000);
+        assertThat(a.replica().getLogLost()).isTrue();
+        assertThat(credits(a)).isEqualTo(7);
+    }
+
+    @Test
+    void aSlowLogDoesNotPassForOneThatLacksRecords() throws IOException {
+        writeUnderTwoSchemas();
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        asAnEarlierReleaseLeftIt(a);
+        // After a heartbeat, its acknowledgement and the store's last record comes the first.
+        AtomicInteger messages = new AtomicInteger();
+        a.log.setDelayMs(() -> messages.incrementAndGet() == 4 ? 60_000 : 0);
+        a.start();
+        rig.loop.runFor(5_000);
+        assertThat(a.read(0, KEY).outcomes()[0]).isEqualTo(Outcome.NOT_SERVING);
+        rig.awaitServing("a");
+        assertThat(credits(a)).isEqualTo(100);
     }
 
     @Test

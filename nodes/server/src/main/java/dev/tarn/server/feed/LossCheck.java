@@ -1,6 +1,7 @@
 package dev.tarn.server.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tarn.log.Log;
 import dev.tarn.log.LogRecord;
@@ -20,6 +21,8 @@ import java.util.concurrent.Executor;
  */
 record LossCheck(HostedReplica replica) {
     private static final long PATIENCE_MS = 10_000;
+    /** Short, since a log that has lost nothing may have no record to give. */
+    private static final long PROBE_MS = 2_000;
 
     /** Completes with whether the log still has the store's last record. If so, that is noted. Nothing may feed it meanwhile. */
     CompletableFuture<Boolean> run() {
@@ -42,28 +45,53 @@ record LossCheck(HostedReplica replica) {
     CompletableFuture<Boolean> logHoldsAll() {
         StreamState state = replica.stream().state();
         return matchesLog(state)
-                .thenComposeAsync(
-                        matches -> matches
-                                ? read(state.trim())
-                                        .handle((first, failure) -> failure == null && first.offset() == state.trim())
-                                : completedFuture(false),
-                        loop());
+                .thenComposeAsync(matches -> matches ? logHas(state.trim()) : completedFuture(false), loop());
+    }
+
+    /** Fails if the log doesn't say. */
+    private CompletableFuture<Boolean> logHas(long offset) {
+        return read(offset)
+                .thenApply(first -> first.offset() == offset)
+                .exceptionallyCompose(failure -> is(failure, ErrorCode.NOT_FOUND) || is(failure, ErrorCode.CORRUPT)
+                        ? completedFuture(false)
+                        : failedFuture(failure));
     }
 
     private CompletableFuture<Boolean> matchesLog(StreamState state) {
         if (state.position() <= state.trim()) {
             return completedFuture(true);
         }
-        // Only an append shows for certain that the log is shorter than the store.
+        // Only an append shows for certain that the log is no shorter than the store.
         return log().append(
                         Topic.stream(replica.dataset()),
                         replica.id().partition(),
                         StreamMarks.heartbeat(replica.dataset()))
-                .thenComposeAsync(
-                        offset -> offset < state.position()
-                                ? completedFuture(false)
-                                : read(state.position() - 1).thenApply(last -> isLastOf(state, last)),
-                        loop());
+                .handleAsync(
+                        (offset, failure) -> {
+                            if (failure != null) {
+                                return falseIfLost(state, failure);
+                            }
+                            return offset < state.position()
+                                    ? completedFuture(false)
+                                    : read(state.position() - 1).thenApply(last -> isLastOf(state, last));
+                        },
+                        loop())
+                .thenCompose(matches -> matches);
+    }
+
+    /** A log that holds its stream back after a loss takes no heartbeat, but still tells a reader that has more. */
+    private CompletableFuture<Boolean> falseIfLost(StreamState state, Throwable refusal) {
+        if (is(refusal, ErrorCode.CORRUPT)) {
+            // Another topic has the name, and says nothing of this one's records.
+            return failedFuture(refusal);
+        }
+        return read(state.position(), state.epoch(), PROBE_MS)
+                .handle((_, failure) -> failure != null && is(failure, ErrorCode.CORRUPT))
+                .thenCompose(lost -> lost ? completedFuture(false) : failedFuture(refusal));
+    }
+
+    private static boolean is(Throwable failure, ErrorCode code) {
+        return TarnException.from(failure).code() == code;
     }
 
     private static boolean isLastOf(StreamState state, LogRecord record) {
@@ -73,11 +101,15 @@ record LossCheck(HostedReplica replica) {
     }
 
     private CompletableFuture<LogRecord> read(long offset) {
-        Log.Cursor cursor = log().open(
-                        Topic.stream(replica.id().datasetId()), replica.id().partition(), offset, LogRecord.NO_EPOCH);
+        return read(offset, LogRecord.NO_EPOCH, PATIENCE_MS);
+    }
+
+    private CompletableFuture<LogRecord> read(long offset, int lastEpoch, long patienceMs) {
+        Log.Cursor cursor =
+                log().open(Topic.stream(replica.id().datasetId()), replica.id().partition(), offset, lastEpoch);
         CompletableFuture<LogRecord> record = cursor.next().thenApply(List::getFirst);
         loop().schedule(
-                        PATIENCE_MS,
+                        patienceMs,
                         () -> record.completeExceptionally(
                                 new TarnException(ErrorCode.UNAVAILABLE, "The log did not give offset " + offset)));
         return record.whenComplete((_, _) -> cursor.close());
