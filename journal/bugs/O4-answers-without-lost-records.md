@@ -27,4 +27,7 @@ though it may have lost nothing. A starting log node asks the other log nodes on
 reports and the heartbeat have new fields.
 
 **Test.** `LossFenceTest`, which fails with the fence switched off, and `WitnessIT.aReplicaThatNeverHadTheLostWritesDoesNotAnswerWithoutThem`. In the run above
-no such answer is given now, and no write is acknowledged before `accept-loss`.
+no such answer is given now, and no write is acknowledged before `accept-loss`. `LateWitnessIT` has a loss that no override announces.
+
+**During an upgrade.** By the code, a controller of 0.2.0 records an acceptance without its heartbeat, so a stream that waits for a server stays held.
+That gives no wrong answer, and the command can be repeated. A log that went on at the record alone would let in writers that haven't heard of it.

@@ -19,7 +19,7 @@ next probes its servers, within 5 s.
 **Options.** Founding by a command would add a step to every first start.
 
 **Cost.** A new cluster's controllers aren't ready before its servers run. If their cluster file lists no servers, there is
-nobody to ask.
+nobody to ask. That file must list every node, and once the log and the controllers' disks are gone, no other list is at hand.
 
 **Test.** `AnotherLogTest`, `WitnessesTest`, `IdentityTest.aNewLogsEmptyStateWinsNoRaceAgainstASlowServer`, and `LostLogIT.serversThatMeetANewLogKeepTheirReplicasAndServeThem`. That one had a new log founded
 while the servers were down. It now sees that refused, and founds it beside servers whose disks are set aside.

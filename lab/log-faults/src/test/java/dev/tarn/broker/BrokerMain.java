@@ -57,7 +57,8 @@ final class BrokerMain {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         Path root = Path.of(args[0]);
-        ClusterConfig cluster = LogCluster.config(root, Integer.parseInt(args[1]), Integer.parseInt(args[2]))
+        ClusterConfig logNodes = LogCluster.config(root, Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+        ClusterConfig cluster = (Boolean.getBoolean("server") ? LogCluster.withAServer(logNodes) : logNodes)
                 .withVotersPerRegion(Integer.getInteger("voters"));
         ProcessHandle.current()
                 .parent()

@@ -58,6 +58,7 @@ final class LogCluster implements AutoCloseable {
     private final int port;
     private final Map<Integer, Process> processes = new HashMap<>();
     private int voters = 1;
+    private boolean listsAServer;
 
     LogCluster(Path root, int nodes) throws IOException {
         this.root = root;
@@ -87,6 +88,19 @@ final class LogCluster implements AutoCloseable {
             nodes.add(new NodeConfig(name(i), Role.LOG, REGIONS.get(i % 3), "a", "127.0.0.1", "127.0.0.1", first, dir));
         }
         return new ClusterConfig("test" + port, nodes);
+    }
+
+    /** Nodes that start from now on have it in their cluster file. The test may play its part. */
+    NodeConfig listAServer() {
+        listsAServer = true;
+        return withAServer(config).nodes().getLast();
+    }
+
+    static ClusterConfig withAServer(ClusterConfig logNodes) {
+        List<NodeConfig> nodes = new ArrayList<>(logNodes.nodes());
+        int port = nodes.getLast().port() + NodeConfig.PORTS;
+        nodes.add(new NodeConfig("server", Role.SERVER, "east", "a", "127.0.0.1", "127.0.0.1", port, "unused"));
+        return new ClusterConfig(logNodes.id(), nodes);
     }
 
     private static String name(int node) {
@@ -125,6 +139,7 @@ final class LogCluster implements AutoCloseable {
                     "-Dkafka.log.level=" + System.getProperty("broker.log.level", "WARN"),
                     "-Dunguarded=" + !guarded,
                     "-Dvoters=" + voters,
+                    "-Dserver=" + listsAServer,
                     BrokerMain.class.getName(),
                     root.toString(),
                     String.valueOf(port),
