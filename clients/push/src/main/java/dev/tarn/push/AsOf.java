@@ -38,9 +38,22 @@ public final class AsOf {
         return fixed(at(time));
     }
 
-    /** For the rows of an export. As {@link #DEFAULT} on a dataset that has taken streamed writes. */
+    /** For the rows of an export. Its time gives no cut, so a dataset that has taken streamed writes refuses the push. */
     public static AsOf exported(Exported exported) {
-        return fixed(BeginPush.newBuilder().setExported(exported.toBuilder().clearUnservedColumns()));
+        return new AsOf((client, dataset) -> {
+            if (dataset.getStreamed()) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push must say which"
+                                + " of them the export has. It has none after "
+                                + Instant.ofEpochMilli(exported.getAsOfMs())
+                                + ". Give --as-of a `tarn cut` from just before the export, or the time when that"
+                                + " began, or restore it into a new dataset");
+            }
+            return CompletableFuture.completedFuture(BeginPush.newBuilder()
+                    .setExported(exported.toBuilder().clearUnservedColumns())
+                    .build());
+        });
     }
 
     /** That long before the push begins, by the log's clock and not this machine's. */

@@ -114,7 +114,7 @@ public final class PushCommand extends Subcommand {
         }
         // A pipe's rows may be as old as this moment, so the cut can't wait for them.
         PushJob job = beginAt(client, files, given);
-        if (asOf != null || job.dataset().getStreamed()) {
+        if (asOf != null) {
             return job;
         }
         return newPush(client, job)
