@@ -61,6 +61,7 @@ public final class InputFiles implements AutoCloseable {
         if (open) {
             return this;
         }
+        found.parallelStream().map(Found::path).forEach(JobMarkers::requireIntact);
         open = true;
         String name = "";
         try {

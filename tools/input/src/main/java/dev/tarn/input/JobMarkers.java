@@ -1,15 +1,15 @@
 package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.hash.Hashing;
-import com.google.common.io.ByteSource;
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,9 +17,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 
 /** What the marker files in one folder say about its data files: which count, and whether all are there. */
 final class JobMarkers {
@@ -105,31 +107,67 @@ final class JobMarkers {
 
     /** Hadoop's local file system keeps a checksum for each 512 bytes of a file, and the last one tells its end. */
     static void requireEnd(Path part) throws IOException {
-        String name = part.getFileName().toString();
-        Path checksums = part.resolveSibling(checksumsOf(name));
-        if (!PART_CHECKSUMS.matcher(checksumsOf(name)).matches() || !Files.isRegularFile(checksums)) {
-            return;
-        }
-        long expected = (Files.size(checksums) - CRC_HEADER.length) / Integer.BYTES;
+        long expected = checksummedBlocks(part);
         long blocks = Math.ceilDiv(Files.size(part), BYTES_PER_CRC);
-        if (blocks < expected || (blocks > 0 && blocks == expected && lastBlockDiffers(part, checksums, blocks - 1))) {
-            throw new TarnException(
-                    ErrorCode.INVALID,
-                    part.toAbsolutePath().getParent() + " has only the start of " + name + ", by its checksums"
-                            + advice(name));
+        if (blocks < expected
+                || (blocks > 0
+                        && blocks == expected
+                        && firstWrongByte(part, blocks - 1).isPresent())) {
+            throw refusePart(part, "has only the start of %s");
         }
     }
 
-    private static boolean lastBlockDiffers(Path part, Path checksums, long block) throws IOException {
-        ByteSource sums = MoreFiles.asByteSource(checksums);
-        byte[] sum = sums.slice(CRC_HEADER.length + block * Integer.BYTES, Integer.BYTES)
-                .read();
-        return Arrays.equals(sums.slice(0, CRC_HEADER.length).read(), CRC_HEADER)
-                && Ints.fromByteArray(sum)
-                        != MoreFiles.asByteSource(part)
-                                .slice(block * BYTES_PER_CRC, BYTES_PER_CRC)
-                                .hash(Hashing.crc32())
-                                .asInt();
+    /** It reads the whole file, so it is no part of listing one. A file that has grown was written anew without Hadoop. */
+    static void requireIntact(Path part) {
+        try {
+            long expected = checksummedBlocks(part);
+            if (expected > 0 && expected == Math.ceilDiv(Files.size(part), BYTES_PER_CRC)) {
+                firstWrongByte(part, 0).ifPresent(at -> {
+                    throw refusePart(part, "has wrong bytes in %s, in the block from byte " + at);
+                });
+            }
+        } catch (IOException e) {
+            throw Source.unreadable(part.toString(), e);
+        }
+    }
+
+    private static long checksummedBlocks(Path part) throws IOException {
+        String name = checksumsOf(part.getFileName().toString());
+        Path checksums = part.resolveSibling(name);
+        return PART_CHECKSUMS.matcher(name).matches() && Files.isRegularFile(checksums)
+                ? (Files.size(checksums) - CRC_HEADER.length) / Integer.BYTES
+                : 0;
+    }
+
+    /** Where the first block begins, from this one on, that differs from its checksum. */
+    private static OptionalLong firstWrongByte(Path part, long fromBlock) throws IOException {
+        Path checksums = part.resolveSibling(checksumsOf(part.getFileName().toString()));
+        try (DataInputStream sums = new DataInputStream(new BufferedInputStream(Files.newInputStream(checksums)));
+                InputStream data = new BufferedInputStream(Files.newInputStream(part), 1 << 16)) {
+            if (!Arrays.equals(sums.readNBytes(CRC_HEADER.length), CRC_HEADER)) {
+                return OptionalLong.empty();
+            }
+            long at = fromBlock * BYTES_PER_CRC;
+            sums.skipNBytes(fromBlock * Integer.BYTES);
+            data.skipNBytes(at);
+            byte[] block = new byte[BYTES_PER_CRC];
+            CRC32 crc = new CRC32();
+            for (int read; (read = data.readNBytes(block, 0, block.length)) > 0; at += read) {
+                crc.reset();
+                crc.update(block, 0, read);
+                if ((int) crc.getValue() != sums.readInt()) {
+                    return OptionalLong.of(at);
+                }
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    private static TarnException refusePart(Path part, String cause) {
+        String name = part.getFileName().toString();
+        return new TarnException(
+                ErrorCode.INVALID,
+                part.toAbsolutePath().getParent() + " " + cause.formatted(name) + ", by its checksums" + advice(name));
     }
 
     private static String checksumsOf(String part) {

@@ -193,13 +193,7 @@ class UnfinishedFolderTest {
     @ValueSource(strings = {"part-00000.csv", "000000_0"})
     void checksumsShowACutWithinTheLastBlockAlsoOfAFileThatIsNamed(String name) throws IOException {
         String whole = "id,v\n1," + "x".repeat(520) + "\n2,x\n";
-        ByteBuffer sums = ByteBuffer.allocate(16).put("crc\0".getBytes(UTF_8)).putInt(512);
-        Splitter.fixedLength(512)
-                .split(whole)
-                .forEach(block ->
-                        sums.putInt(Hashing.crc32().hashString(block, UTF_8).asInt()));
-        Files.write(dir.resolve("." + name + ".crc"), sums.array());
-        Path part = write(name, whole);
+        Path part = writeWithChecksums(name, whole);
         assertThat(load().rows()).hasSize(2);
 
         write(name, whole.replace("2,x\n", ""));
@@ -207,6 +201,32 @@ class UnfinishedFolderTest {
             assertThatThrownBy(() -> Loaded.from(keyedBy("id"), path))
                     .hasMessageContaining("only the start of " + name);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 700, 70_000})
+    void checksumsShowWrongBytesBeforeTheLastBlock(int at) throws IOException {
+        String whole = "id,v\n1," + "x".repeat(80_000) + "\n";
+        Path part = writeWithChecksums("part-00000.csv", whole);
+        assertThat(load().rows()).hasSize(1);
+
+        write("part-00000.csv", whole.substring(0, at) + "y" + whole.substring(at + 1));
+        for (Path path : List.of(dir, part)) {
+            assertThatThrownBy(() -> Loaded.from(keyedBy("id"), path))
+                    .hasMessageContainingAll("part-00000.csv", "from byte " + at / 512 * 512);
+        }
+    }
+
+    private Path writeWithChecksums(String name, String text) throws IOException {
+        ByteBuffer sums = ByteBuffer.allocate(8 + 4 * Math.ceilDiv(text.length(), 512))
+                .put("crc\0".getBytes(UTF_8))
+                .putInt(512);
+        Splitter.fixedLength(512)
+                .split(text)
+                .forEach(block ->
+                        sums.putInt(Hashing.crc32().hashString(block, UTF_8).asInt()));
+        Files.write(dir.resolve("." + name + ".crc"), sums.array());
+        return write(name, text);
     }
 
     @Test
