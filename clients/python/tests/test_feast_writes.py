@@ -30,6 +30,7 @@ class LaggingGateway:
         self.lock = threading.Lock()
         self.writes: list[Any] = []
         self.first_known = 0
+        self.refusals: list[str] = []
 
     def __call__(self, request: httpx.Request) -> httpx.Response:
         body = json.loads(request.content)
@@ -37,6 +38,8 @@ class LaggingGateway:
         if any(number < self.first_known for number in seen):
             message = "The session is not from dataset p.stats, but from another"
             return httpx.Response(400, json={"error": {"code": "INVALID", "message": message}})
+        if self.refusals:
+            return httpx.Response(400, json={"error": {"code": "INVALID", "message": self.refusals.pop()}})
         if "writes" in body:
             with suppress(threading.BrokenBarrierError):
                 self.together.wait(1)
@@ -105,3 +108,15 @@ def test_a_dataset_that_is_made_again_gets_a_new_session(gateway: LaggingGateway
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda user: store.write(user, 20), range(8)))
     assert store.clicks(*range(8)) == [20] * 8
+
+
+def test_a_row_loses_its_created_time_only_if_the_view_lacks_that(gateway: LaggingGateway) -> None:
+    rows: Any = [(entity(1), {"clicks": Value(int64_val=1)}, NOON, NOON)]
+    gateway.refusals = ["Field 'clicks' is not in the schema, which has _event_micros, _created_micros"]
+    with pytest.raises(tarn.TarnError, match="clicks"):
+        Store().online_write_batch(CONFIG, VIEW, rows, None)
+    assert not gateway.writes
+
+    gateway.refusals = ["Field '_created_micros' is not in the schema, which has _event_micros, clicks"]
+    Store().online_write_batch(CONFIG, VIEW, rows, None)
+    assert [sorted(write["value"]) for write in gateway.writes] == [["_event_micros", "clicks"]]

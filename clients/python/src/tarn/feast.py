@@ -383,7 +383,7 @@ def _write(session: Session[Any], rows: _Rows) -> None:
     try:
         _write_patiently(session, [Put(key, row) for key, row in rows])
     except TarnError as error:
-        if error.code != "INVALID" or _CREATED not in str(error):
+        if error.code != "INVALID" or f"'{_CREATED}' is not in the schema" not in str(error):
             raise
         # An earlier release applied the view.
         for _, row in rows:
