@@ -10,3 +10,5 @@ when it also moved the time of catching up, which `--once` may never do.
 **Fix.** Any position that has moved is committed. That costs at most one commit for each poll that skips something.
 
 **Test.** `TopicFeedTest.commitsPastAnAbortedTransactionAtTheEndAsOtherMembersWaitForThat`, which failed before.
+
+**Rerun.** The script, which rests on a race, passed with both delays that had shown it.

@@ -15,3 +15,5 @@ folder with `=` in its name, since a partitioned job leaves them there.
 **Cost.** One day of a table needs `--confirm` while a job writes to that table and it has no `_SUCCESS`. Nothing says which days the job writes.
 
 **Test.** `UnfinishedFolderTest.namedPartitionsAreCheckedAsTheirJobsFolderIs` and `aPartitionsFolderMayHaveHolesUnlessItIsAJobsWholeOutput`, which failed before.
+
+**Rerun.** Neither script shows it any more, in one run each.
