@@ -14,7 +14,7 @@ copies lead while a node is nearly full, so that writes go on.
 
 **Left.** A disk that an earlier release or another program has filled to its last block needs a few MiB freed before the node starts. It must write its
 stamp before it may vote or lead, and has nothing that it may delete until the quorum says so. A spare file to give up would not be on an earlier release's disk,
-and a program that fills the disk would take that space too.
+and a program that fills the disk would take that space too. No test shows it: that takes a file system of its own, and a mere limit on writes would fail any fix as well.
 
 **Cost.** Leaders don't go back to their usual nodes while any node is nearly full.
 

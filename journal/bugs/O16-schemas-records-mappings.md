@@ -31,7 +31,9 @@ and stopped the replica; and an order in a dataset without one failed every expo
 first form's four seeds failed. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files
 with an honest lag.
 
-**Not tried.** By the code, sound writes can outgrow an entry too, if one key has thousands of fields whose names are near their limit.
+**Sound writes** could outgrow an entry too, which is [H84](H84-long-names-stop-a-partition.md). Such a key still doesn't fit a checkpoint, whose
+entries hold 16 MiB: it took 23 MB with 7,520 lists of the longest names. By the code, so would a few lists of 100,000 items whose writers' schemas
+alternate. Naming each field once needs a new format of deltas and checkpoints, which was not tried. `GrownRowsTest.thoseFitInACheckpoint` is expected to fail.
 
 **Why the halt stays.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
 The way out is a release that mends the bug.

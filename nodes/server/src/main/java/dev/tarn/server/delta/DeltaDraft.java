@@ -33,6 +33,12 @@ final class DeltaDraft {
     /** Appended items are joined into parts of up to this size, each about twice the next, as runs are in an LSM tree. */
     private static final int JOINED_BYTES = 1 << 20;
 
+    /** Each of those parts repeats its list's name. Past this, they are joined whatever their sizes, so that the delta fits an entry. */
+    private static final int CROWDED_BYTES = 4 << 20;
+
+    /** What naming a part takes beside the name. */
+    private static final int PART_BYTES = 32;
+
     private final Layers layers;
     private final Rules rules;
     private final RowReader reader;
@@ -226,7 +232,8 @@ final class DeltaDraft {
     void writeTo(FeedChunkBuilder chunk) {
         changed.forEach((key, builder) -> {
             Delta.Builder shortened = builder.build().toBuilder();
-            shortened.getChangesBuilderList().forEach(change -> shortenItems(key, change));
+            boolean crowded = isCrowded(shortened);
+            shortened.getChangesBuilderList().forEach(change -> shortenItems(key, change, crowded));
             Delta delta = shortened.build();
             if (isPlainPut(delta)) {
                 chunk.add(key, delta.getOffset(), Kind.PUT, delta.getRow().getInline());
@@ -238,6 +245,16 @@ final class DeltaDraft {
                         setApart(key, delta, builder.start(), chunk).toByteString());
             }
         });
+    }
+
+    private static boolean isCrowded(Delta.Builder delta) {
+        long bytes = 0;
+        for (FieldChange change : delta.getChangesList()) {
+            for (FieldValue items : change.getItemsList()) {
+                bytes += items.getName().length() + PART_BYTES;
+            }
+        }
+        return bytes > CROWDED_BYTES;
     }
 
     /** Such a row is served as it is stored, and its order is read from it again when it is needed. */
@@ -277,7 +294,7 @@ final class DeltaDraft {
     }
 
     /** Drops the appends that the list no longer shows, or that lie further back than any read reaches. */
-    private void shortenItems(ByteString key, FieldChange.Builder change) {
+    private void shortenItems(ByteString key, FieldChange.Builder change, boolean crowded) {
         List<FieldValue> all = List.copyOf(change.getItemsList());
         int first = all.size();
         for (long count = 0, size = 0; first > 0 && count < change.getKeep() && size <= Limits.REQUEST_BYTES; ) {
@@ -287,7 +304,7 @@ final class DeltaDraft {
         List<FieldValue> joined = new ArrayList<>();
         for (FieldValue next : all.subList(first, all.size())) {
             FieldValue last = next;
-            while (!joined.isEmpty() && shouldJoin(joined.getLast(), last)) {
+            while (!joined.isEmpty() && shouldJoin(joined.getLast(), last, crowded)) {
                 last = ItemRuns.join(
                         joined.removeLast(),
                         last,
@@ -300,9 +317,9 @@ final class DeltaDraft {
         change.clearItems().addAllItems(joined);
     }
 
-    private boolean shouldJoin(FieldValue earlier, FieldValue later) {
+    private boolean shouldJoin(FieldValue earlier, FieldValue later, boolean crowded) {
         int size = earlier.getValue().getSize() + later.getValue().getSize();
-        boolean alike = earlier.getValue().getSize() <= 2 * later.getValue().getSize() && size <= JOINED_BYTES;
-        return size <= rules.inlineBytes() || alike;
+        boolean alike = earlier.getValue().getSize() <= 2 * later.getValue().getSize();
+        return size <= rules.inlineBytes() || ((alike || crowded) && size <= JOINED_BYTES);
     }
 }

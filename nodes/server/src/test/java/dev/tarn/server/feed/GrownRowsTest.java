@@ -3,8 +3,10 @@ package dev.tarn.server.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -14,6 +16,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.StreamRecords;
+import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.delta.CheckpointRows;
 import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers.Beneath;
@@ -75,11 +78,38 @@ class GrownRowsTest {
     }
 
     @Test
+    void norDoThousandsOfListsWithTheLongestNames() {
+        // Each is too small to be joined to the one before.
+        setAndAppendToLongNames(4_400, 2_150, 1_050, 515, 1);
+        assertThat(stream.state().position()).isEqualTo(24);
+
+        StreamEntry entry = new Lookup(ColdPagePolicy.MAP).last(deltas.store(), KEY, 0);
+        byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
+                .resolve(entry, stream.state(), List.of(longNames(4).getFirst()), _ -> {})
+                .value();
+        assertThat((List<?>) codec.values().toRecord(row).get(longNames(4).getFirst()))
+                .map(item -> item.toString().length())
+                .containsExactly(4_400, 2_150, 1_050, 515, 1);
+    }
+
+    @Test
+    @KnownBug(value = "O16", failsWith = "the checkpoint's largest value")
+    void thoseFitInACheckpoint() {
+        setAndAppendToLongNames(1);
+        assertFitsInACheckpoint();
+    }
+
+    @Test
     void aVeryWideRowFitsInACheckpoint() {
         setAllFieldsOf(2);
+        assertFitsInACheckpoint();
+    }
+
+    private void assertFitsInACheckpoint() {
         IntSummaryStatistics sizes = new IntSummaryStatistics();
 
-        try (CheckpointRows rows = writer.checkpoint(deltas.layers(), 7, 2, Sizes.DEFAULT)) {
+        try (CheckpointRows rows =
+                writer.checkpoint(deltas.layers(), 7, stream.state().position(), Sizes.DEFAULT)) {
             while (rows.step((_, value) -> sizes.accept(value.length))) {}
         }
 
@@ -124,12 +154,49 @@ class GrownRowsTest {
                 .toList());
         for (int id = 1; id <= schemas; id++) {
             Map<String, String> fields = Maps.toMap(names(id), _ -> "x".repeat(500));
-            DatasetCodec then = DatasetCodec.of(dataset.toBuilder()
-                    .clearSchemas()
-                    .addAllSchemas(dataset.getSchemasList().subList(0, id))
-                    .build());
-            write(id, StreamRecord.newBuilder().setSet(then.updates().fromJava(fields)));
+            write(id, StreamRecord.newBuilder().setSet(codecAsOf(id).updates().fromJava(fields)));
         }
+    }
+
+    /** The schemas have nearly all the text that a dataset may. A delta names each list for its column, its set and each part. */
+    private void setAndAppendToLongNames(int... itemBytes) {
+        open(IntStream.rangeClosed(1, 4)
+                .mapToObj(id -> schemaOfLists(longNames(id)))
+                .toList());
+        for (int id = 1; id <= 4; id++) {
+            List<String> lists = longNames(id);
+            UpdateCodec updates = codecAsOf(id).updates();
+            write(id, StreamRecord.newBuilder().setSet(updates.fromJava(Maps.toMap(lists, _ -> List.of()))));
+            for (int size : itemBytes) {
+                List<String> items = List.of("x".repeat(size));
+                write(
+                        id,
+                        StreamRecord.newBuilder()
+                                .setAppend(updates.items(Maps.toMap(lists, _ -> items)))
+                                .setKeepLast(100));
+            }
+        }
+    }
+
+    private static List<String> longNames(int schemaId) {
+        return names(schemaId).stream()
+                .limit(1_880)
+                .map(name -> Strings.padEnd(name, 1_024, 'x'))
+                .toList();
+    }
+
+    private DatasetCodec codecAsOf(int schemaId) {
+        return DatasetCodec.of(dataset.toBuilder()
+                .clearSchemas()
+                .addAllSchemas(dataset.getSchemasList().subList(0, schemaId))
+                .build());
+    }
+
+    private static Schema schemaOfLists(List<String> names) {
+        var fields = SchemaBuilder.record("Row").fields().requiredString("id");
+        names.forEach(
+                name -> fields.name(name).type().array().items().stringType().arrayDefault(List.of()));
+        return fields.endRecord();
     }
 
     private static Schema wideSchema(int id) {
