@@ -36,8 +36,22 @@ been the same; their errors weren't kept.
 machines with several times more work than cores, where `OVERLOADED` is the right answer. Only `rebuild-storm`, `shift-away`,
 `shift-back` and `hot-prefix` on a quiet machine can tell whether any read still fails with capacity to spare.
 
-**Left.** For its first 5 s a longer route still counts as a queue, and one that has grown by less than 500 ms holds a client to 128 reads at once. One caller's
+**The first 5 s** of a longer route were mended later. A queue builds up by degrees, and after a stall it shrinks or grows. So if answers leap
+by 200 ms, and the quickest of the next two spans of 200 ms differ by at most 20 ms, that is the distance at once. Reads wait meanwhile.
+
+| Simulated case | Before | After | If any 0.4 s of late answers counted |
+|---|--:|--:|--:|
+| Reads refused in the 5 s after a leap of 700 ms, at 100 a second | 287 | 0 | |
+| The same at 2,000 a second, with 30 ms of jitter | 7,582 | 0 | |
+| p99 in ms of 50 clients abroad at 1.5 times the capacity, 10 to 20 s after a stall | 2,170 | 2,255 | 3,659 |
+
+A stall of a whole region that is within a tenth of its capacity looks the same, and then counts as distance until an answer is quicker.
+This was not run on real processes.
+
+**Left.** A route that has grown by less than 500 ms holds a client to about 128 reads at once, and one that grows more by degrees counts as a
+queue for 5 s. Lower thresholds were not tried: a busy server's own turns take up to 250 ms, so its answers leap as much, and each mistake would let
+the queue grow. A probe waits in the same queue as a read. A cure needs replies that say how long they waited at the server. One caller's
 burst at a gateway can get other reads of that dataset refused. The four scenarios have not been run with the fixes.
 
-**Test.** Three cases of `OverloadTest`, one for each row, which all failed before. `aRouteThatHasJustGrownLongerCostsNoRead` shows the first 5 s,
-and is expected to fail: 287 of about 500 reads are refused.
+**Test.** Three cases of `OverloadTest`, one for each row of the first table, and the two of `aRouteThatHasJustGrownLonger`, which all failed before.
+`aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` shows what is left, and is expected to fail.

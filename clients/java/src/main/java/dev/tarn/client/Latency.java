@@ -14,6 +14,15 @@ final class Latency {
     /** Servers shed reads before a long queue has stood for this long. */
     private static final long LONGER_ROUTE_AFTER_MS = 5_000;
 
+    /** Two such spans are compared. Their reads were sent before any answer could tell the client to hold back. */
+    private static final long SPAN_MS = 200;
+
+    /** A queue that comes in at a tenth more or less than it goes out changes by this much in a span. */
+    private static final long LEVEL_MS = SPAN_MS / 10;
+
+    /** Less than half of being late, since the way there and the way back each add their part. */
+    private static final long LEAP_MS = 200;
+
     /** Bounds the queue on a link that reads themselves have filled. */
     private static final long LONGEST_ROUTE_MS = 2_000;
 
@@ -27,7 +36,10 @@ final class Latency {
 
     private volatile long longerRouteMs;
     private volatile long lateSinceMs = NEVER;
-    private volatile long quickestLateMs;
+    private volatile long lastTimelyMs;
+    // The quickest late answers.
+    private volatile long inFirstSpanMs;
+    private volatile long afterFirstSpanMs;
 
     Latency(boolean local) {
         usualMs = local ? 2 : 80;
@@ -46,7 +58,11 @@ final class Latency {
         }
     }
 
-    /** If all answers are very late for seconds, and none is shed, the way has grown longer, and waiting won't mend it. */
+    /**
+     * If all answers are very late, and none is shed, the way may have grown longer, which waiting won't mend. A queue
+     * builds up by degrees, and after a stall it shrinks or grows. So answers that leap and then stay level show it at
+     * once, and any others after some seconds.
+     */
     private void followRoute(long latencyMs, long nowMs) {
         if (latencyMs < longerRouteMs) {
             longerRouteMs = latencyMs;
@@ -54,11 +70,18 @@ final class Latency {
         if (latencyMs < distanceMs() + ReadWindow.JAM_WAIT_MS) {
             endLateness();
         } else if (lateSinceMs == NEVER) {
-            quickestLateMs = latencyMs;
+            lastTimelyMs = latestMs;
+            inFirstSpanMs = latencyMs;
+            afterFirstSpanMs = NEVER;
             lateSinceMs = nowMs;
+        } else if (nowMs - lateSinceMs < SPAN_MS) {
+            inFirstSpanMs = Math.min(inFirstSpanMs, latencyMs);
         } else {
-            quickestLateMs = Math.min(quickestLateMs, latencyMs);
-            if (nowMs - lateSinceMs >= LONGER_ROUTE_AFTER_MS) {
+            afterFirstSpanMs = Math.min(afterFirstSpanMs, latencyMs);
+            long quickestLateMs = Math.min(inFirstSpanMs, afterFirstSpanMs);
+            boolean leapt =
+                    quickestLateMs - lastTimelyMs >= LEAP_MS && Math.abs(afterFirstSpanMs - inFirstSpanMs) <= LEVEL_MS;
+            if (nowMs - lateSinceMs >= (leapt ? 2 * SPAN_MS : LONGER_ROUTE_AFTER_MS)) {
                 longerRouteMs = Math.min(quickestLateMs, LONGEST_ROUTE_MS);
                 endLateness();
             }

@@ -231,7 +231,6 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
     void aRouteThatHasJustGrownLongerCostsNoRead() {
         cluster.await(clients.get(0).admin().setRegionDrained("east", true));
         offer(100, 3);
@@ -241,6 +240,46 @@ class OverloadTest {
         assertThat(refusedInMs.size())
                 .as("the reads that were refused while all servers were idle")
                 .isZero();
+    }
+
+    @Test
+    void aRouteThatHasJustGrownLongerCostsABusyClientNoRead() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        assertRouteMayGrow(700);
+    }
+
+    @Test
+    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
+    void aRouteThatHasGrownALittleLongerCostsABusyClientNoRead() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        assertRouteMayGrow(300);
+    }
+
+    private void assertRouteMayGrow(long byMs) {
+        offer(2000, 3);
+        assertThat(refusedInMs).isEmpty();
+        Random random = new Random(1);
+        loop.repeat(5, () -> cluster.nodes("").forEach(node -> node.delayMs = byMs + random.nextInt(30)));
+        offer(2000, 5);
+        assertThat(refusedInMs.size())
+                .as("the reads that were refused while all servers were idle")
+                .isZero();
+    }
+
+    @Test
+    void aCrowdsQueueAbroadAfterAStallIsNotTakenForALongerRoute() {
+        clients = Stream.generate(cluster::connect).limit(50).toList();
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        limitServers();
+        offer(CAPACITY / 2, 3);
+        for (FakeNode node : cluster.nodes("")) {
+            node.workMsPerGet = 700;
+            node.enqueue(loop.nowMs());
+        }
+        limitServers();
+        offer(3 * CAPACITY, 10);
+        offer(3 * CAPACITY, 10);
+        assertThat(p99(answeredInMs)).isLessThan(3000);
     }
 
     private long p99UnderExcess() {
