@@ -15,3 +15,5 @@ JSON Lines have no mark, so a push can't tell such an export from a job's output
 **Cost.** Such a push needs `--as-of`.
 
 **Test.** `AsOfTest`, which failed before.
+
+**Rerun.** Its script no longer shows it.

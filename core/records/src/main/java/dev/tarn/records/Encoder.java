@@ -109,7 +109,7 @@ final class Encoder {
     private void write(Schema schema, @Nullable Schema source, @Nullable Object given) {
         Object value = given instanceof Untyped text ? text.as(schema) : given;
         if (schema.isUnion()) {
-            writeUnion(schema, source, value);
+            writeUnion(schema, source, given, value);
         } else {
             writeBranch(schema, branchOf(source, value), value);
         }
@@ -141,7 +141,7 @@ final class Encoder {
         }
     }
 
-    private void writeUnion(Schema union, @Nullable Schema source, @Nullable Object value) {
+    private void writeUnion(Schema union, @Nullable Schema source, @Nullable Object given, @Nullable Object value) {
         List<Schema> branches = union.getTypes();
         boolean isNull = value == null || (value instanceof JsonNode node && node.isNull());
         Schema from = branchOf(source, value);
@@ -153,6 +153,12 @@ final class Encoder {
         } else {
             List<Misfit> refusals = new ArrayList<>();
             if (writeFirstThatFits(union, value, refusals)) {
+                return;
+            }
+            if (given instanceof Untyped text
+                    && value instanceof JsonNode guess
+                    && Untyped.mayStayText(union, guess)
+                    && writeFirstThatFits(union, text.textValue(), refusals)) {
                 return;
             }
             Set<Misfit.Unknown> unknown = new HashSet<>(inNoRecord(branches, value));

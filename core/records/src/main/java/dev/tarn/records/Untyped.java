@@ -61,8 +61,11 @@ public final class Untyped extends TextNode {
             return TextNode.valueOf(textValue());
         }
         String text = textValue().strip();
-        if (kind == Kind.UNION && hasText(type) && (text.isEmpty() || !text.equals(textValue()))) {
+        if (kind == Kind.UNION && has(type, Kind.STRING) && (text.isEmpty() || !text.equals(textValue()))) {
             return TextNode.valueOf(textValue());
+        }
+        if (kind == Kind.UNION && bytes != null && text.isEmpty() && has(type, Kind.BYTES)) {
+            return BinaryNode.valueOf(bytes);
         }
         boolean couldBeText = kind == Kind.ENUM || kind == Kind.BYTES || kind == Kind.FIXED;
         if (text.isEmpty() || (text.equals("null") && !couldBeText)) {
@@ -90,8 +93,16 @@ public final class Untyped extends TextNode {
                 : typed;
     }
 
-    private static boolean hasText(Schema union) {
-        return union.getTypes().stream().anyMatch(branch -> Kind.of(branch) == Kind.STRING);
+    /** Whether the union keeps it as text if the guess fits no branch. A wrong record or list is an error instead. */
+    static boolean mayStayText(Schema union, JsonNode guess) {
+        boolean nested = guess.isArray()
+                ? has(union, Kind.ARRAY)
+                : guess.isObject() && (has(union, Kind.RECORD) || has(union, Kind.MAP));
+        return has(union, Kind.STRING) && !nested && !guess.isBinary();
+    }
+
+    private static boolean has(Schema union, Kind kind) {
+        return union.getTypes().stream().anyMatch(branch -> Kind.of(branch) == kind);
     }
 
     private static JsonNode bool(String text) {

@@ -130,6 +130,22 @@ class ConversionTest {
         assertRefused(() -> codec.updates().fromJava(Map.of("x", java)), "'x'", cause);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ['null','bytes','long'] | `` | ''
+            ['null','double','long'] | `` | null
+            ['string',{'type':'long','logicalType':'timestamp-millis'}] | 5 | '5'
+            ['string','long'] | 5 | 5
+            ['string','long'] | 1.50 | '1.50'
+            ['string','long'] | True | 'True'
+            ['string','long'] | [1] | '[1]'
+            """)
+    void aRedisArgumentIsKeptInAUnion(String union, String argument, String expected) {
+        DatasetCodec codec = codec(row("x " + union));
+        assertThat(text(codec, codec.values().fromJava(Map.of("x", Untyped.of(argument.getBytes(UTF_8))))))
+                .isEqualTo("{'x':" + expected + "}");
+    }
+
     @Test
     void aSpreadsheetsShortenedNumberIsRefused() {
         assertRefused(() -> codec(row("x 'long'")).values().fromJava(Map.of("x", Untyped.of("1.23457E+11"))), "digits");
