@@ -7,6 +7,7 @@ import dev.tarn.known.KnownBug;
 import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
+import dev.tarn.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -257,6 +258,19 @@ class TimekeepingTest {
         assertThat(east.keeping.report().getConfirmed() && east.errorMs() > Timekeeping.TOLERANCE_MS)
                 .as("a wrong time is confirmed")
                 .isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "W90", failsWith = "the log's time between a write and its repeat")
+    void clocksThatArePutForwardEndNoIdsWindowEarly() {
+        startAll();
+        nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
+        run(Timekeeping.PATIENCE_MS - 8_000);
+        long writtenMs = nowMs + east.errorMs();
+        run(16_000);
+        assertThat(nowMs + east.errorMs() - writtenMs)
+                .as("the log's time between a write and its repeat")
+                .isLessThan(Limits.ID_WINDOW_MS);
     }
 
     @Test
