@@ -5,6 +5,7 @@ import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.input.kafka.Note.Origin;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,19 +29,28 @@ final class Group {
     private final Ends ends;
     private final Runnable checkTopic;
     private final boolean confirmed;
+    private final long pushedAsOfMs;
     private int partitionsAtFirst;
     private boolean claimed;
 
     /**
      * @param checkTopic throws unless the topic still has its id
      * @param confirmed whether to go on from the offsets of an earlier dataset of this name
+     * @param pushedAsOfMs that of the dataset's current version; 0 if unknown
      */
-    Group(Consumer<byte[], byte[]> consumer, String topic, Ends ends, Runnable checkTopic, boolean confirmed) {
+    Group(
+            Consumer<byte[], byte[]> consumer,
+            String topic,
+            Ends ends,
+            Runnable checkTopic,
+            boolean confirmed,
+            long pushedAsOfMs) {
         this.consumer = consumer;
         this.topic = topic;
         this.ends = ends;
         this.checkTopic = checkTopic;
         this.confirmed = confirmed;
+        this.pushedAsOfMs = pushedAsOfMs;
     }
 
     /** Also takes the consumer to the beginning of the partitions that have no offset. */
@@ -157,6 +167,11 @@ final class Group {
                     + ends.dataset() + " a group.id of its own";
         } else if (!origin.ends().topicId().equals(ends.topicId())) {
             cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
+        } else if (pushedAsOfMs > 0 && note.ranAtMs() > pushedAsOfMs) {
+            cause = "an earlier dataset named " + ends.dataset() + ", which it fed until at least "
+                    + Instant.ofEpochMilli(note.ranAtMs()) + ". This one's rows are as of "
+                    + Instant.ofEpochMilli(pushedAsOfMs) + ", and would lack the messages between. With Kafka's tools,"
+                    + " set the group's offsets to where it stood then, or to where they are if none came";
         } else if (!confirmed) {
             cause = "an earlier dataset named " + ends.dataset() + ". If this one was restored with all that the"
                     + " group has read, run once with --confirm. Otherwise set its offsets with Kafka's tools";

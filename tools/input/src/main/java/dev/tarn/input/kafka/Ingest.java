@@ -130,7 +130,13 @@ public final class Ingest {
         boolean ordered = !dataset.getSpec().getOrderBy().isEmpty();
         return new TopicFeed(
                 consumer,
-                new Group(consumer, options.topic, ends, topic::requireSameId, options.confirm),
+                new Group(
+                        consumer,
+                        options.topic,
+                        ends,
+                        topic::requireSameId,
+                        options.confirm,
+                        States.currentVersion(dataset).getAsOfMs()),
                 new TopicFeed.Settings(
                         options.topic,
                         topic.sourceName(),

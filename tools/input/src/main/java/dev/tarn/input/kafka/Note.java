@@ -71,6 +71,11 @@ record Note(
                 parts.group(9) == null ? null : new Intent(number(parts, 9), number(parts, 10), number(parts, 11)));
     }
 
+    /** The latest time at which the feed is known to have run. */
+    long ranAtMs() {
+        return Math.max(caughtUpMs, intent == null ? 0 : intent.fromMs);
+    }
+
     String text() {
         return (origin == null
                         ? "tarn-2"

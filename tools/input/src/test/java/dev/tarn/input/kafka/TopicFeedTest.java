@@ -160,7 +160,7 @@ class TopicFeedTest {
             void mayCrash() {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         do {
@@ -185,7 +185,7 @@ class TopicFeedTest {
             public void checkHole(TopicPartition source, long ageMs) {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         Map<TopicPartition, Long> ends = Maps.transformValues(ENDS, end -> end + 5);
@@ -384,7 +384,7 @@ class TopicFeedTest {
             while (true) {
                 try {
                     Member member = new Member();
-                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false);
+                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
                     // Each poll makes a batch.
                     TopicFeed feed = new TopicFeed(
                             member,
