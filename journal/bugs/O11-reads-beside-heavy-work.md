@@ -50,8 +50,12 @@ This was not run on real processes.
 
 **Left.** A route that has grown by less than 500 ms holds a client to about 128 reads at once, and one that grows more by degrees counts as a
 queue for 5 s. Lower thresholds were not tried: a busy server's own turns take up to 250 ms, so its answers leap as much, and each mistake would let
-the queue grow. A probe waits in the same queue as a read. A cure needs replies that say how long they waited at the server. One caller's
-burst at a gateway can get other reads of that dataset refused. The four scenarios have not been run with the fixes.
+the queue grow. A probe waits in the same queue as a read. A cure needs replies that say how long they waited at the server. The four scenarios have not been run with the fixes.
+
+**A burst at a gateway** can get other reads of that dataset refused, and that was left as it is. By the code, a connection has one turn under way, and
+all wait in one line, so connections share what the servers can answer. The burst on record was 300 connections asking one server for 3 GB, and cost
+another 3 of 68 reads. A gateway can't tell that those were one caller: a plain cluster has no users, and a proxy has one address. Users of a secure
+cluster get no shares of their own either.
 
 **Test.** Three cases of `OverloadTest`, one for each row of the first table, and the two of `aRouteThatHasJustGrownLonger`, which all failed before.
 `aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` shows what is left, and is expected to fail.

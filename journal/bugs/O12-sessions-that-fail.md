@@ -16,10 +16,11 @@ saved and no replica had it, so that session's reads of its partition failed unt
 write is acknowledged. So the gateway's writes now wait for a replica, as those of a session that was asked for always did.
 
 **Options.** [Sessions](../sessions.md) has those that were turned down. A connection can't know that its caller will never read, and an
-HTTP answer has a token in any case. Java's `Session.implicit()` stays, for a caller who chooses it.
+HTTP answer has a token in any case. Java's `Session.implicit()` stays, for a caller who chooses it. Its gap is no bug: it takes the loss of the whole log,
+the read is refused and never wrong, and the only cure is the wait that `new Session()` has. No part of the product uses it.
 
 **Cost.** Each HTTP write, and each turn of a pipeline, waits for one fetch from the log. Writes to a partition within 10 ms share one
-get. At first that used up a read quota, as a tester, a model, showed; servers now count no key for it (`QuotasTest`). If no replica answers, a write takes 500 ms and an append more.
+get. At first that used up a read quota, as a tester, a model, showed; servers now count no key for it ([H85](H85-a-get-passes-its-quota.md)). If no replica answers, a write takes 500 ms and an append more.
 
 **Test.** `UnaskedSessionsTest` shows that the gateway's sessions wait, and `WriteTest.aSessionLeavesOutAWriteThatTheLogTookAlongAsItStopped`
 that such a session reads on. They replace the expected failure, which used `Session.implicit()` in the gateway's place.

@@ -14,7 +14,6 @@ import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.protocol.runtime.Transport;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -123,8 +122,8 @@ final class Handover {
 
     /** Not the written key, whose value may be large. */
     private static byte[] anyKeyOf(Place place) {
-        for (int candidate = -1; ; candidate--) {
-            byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(candidate).array();
+        for (int attempt = 0; ; attempt++) {
+            byte[] key = GetRequest.handoverKey(attempt);
             if (place.placement().partition(key) == place.partition()) {
                 return key;
             }

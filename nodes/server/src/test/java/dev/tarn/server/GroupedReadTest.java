@@ -3,7 +3,9 @@ package dev.tarn.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
@@ -98,6 +100,40 @@ class GroupedReadTest {
                             .mapToObj(GroupedReadTest::expected)
                             .toList());
         }
+    }
+
+    @Test
+    void onlyAWritersQuestionCountsAsNoKeyOfAQuota() {
+        rig.change(dataset -> dataset.getQuotaBuilder().setKeysPerSecond(1));
+        rig.loop.runFor(1_000);
+        KeyPlacement placement = KeyPlacement.of(rig.dataset().getSpec());
+        byte[] question = IntStream.range(0, 100)
+                .mapToObj(GetRequest::handoverKey)
+                .filter(key -> placement.partition(key) == 0)
+                .findFirst()
+                .orElseThrow();
+        assertThat(isRefusedAtLast(question)).isFalse();
+        assertThat(isRefusedAtLast(KEYS.get(0).getBytes(UTF_8)))
+                .as("a key that exists")
+                .isTrue();
+        assertThat(isRefusedAtLast(KEYS.get(3).getBytes(UTF_8)))
+                .as("an absent key")
+                .isTrue();
+
+        rig.append(Rig.record("").setKey(ByteString.copyFrom(question)).setPut(ByteString.copyFromUtf8("a user's")));
+        assertThat(isRefusedAtLast(question))
+                .as("a user's key of the same form")
+                .isTrue();
+    }
+
+    private boolean isRefusedAtLast(byte[] key) {
+        rig.loop.runFor(3_000);
+        GetRequest get =
+                new GetRequest(Rig.DATASET, 1, new byte[][] {key}, new long[1], GetRequest.HANDOVER_WAIT_MS, null);
+        for (int i = 0; i < 5; i++) {
+            rig.server("b").serveTogether(List.of(get));
+        }
+        return rig.server("b").serveTogether(List.of(get)).getFirst().isCompletedExceptionally();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tarn.protocol.get;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public record GetRequest(
 
     public static final int NO_TIMEOUT = Integer.MAX_VALUE;
 
-    /** Only a writer's question whether a replica has its write waits so long. Its one key is no read of a user's. */
+    /** The wait of a writer's question whether a replica has its write. */
     public static final int HANDOVER_WAIT_MS = 500;
 
     public static final long NOT_HELD = -1;
@@ -43,6 +44,16 @@ public record GetRequest(
     public GetRequest(
             long datasetId, long version, byte[][] keys, long[] minPositions, int waitMs, @Nullable View view) {
         this(datasetId, version, keys, minPositions, waitMs, view, false, NO_TIMEOUT, 0, false, NONE_HELD);
+    }
+
+    /** The keys that such a question tries in turn, until one is of its partition. */
+    public static byte[] handoverKey(int attempt) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(~attempt).array();
+    }
+
+    /** Whether it is among the first 16 million of those. */
+    public static boolean isHandoverKey(byte[] bytes, int offset, int length) {
+        return length == Integer.BYTES && bytes[offset] == -1;
     }
 
     /** The same request, for entries as they are stored. */

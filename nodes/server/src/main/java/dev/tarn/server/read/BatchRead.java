@@ -8,6 +8,7 @@ import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.get.GetReply.Outcome;
+import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService.Exchange;
 import dev.tarn.protocol.get.ReplyCodec;
 import dev.tarn.protocol.get.RequestCodec;
@@ -274,6 +275,14 @@ final class BatchRead {
 
     int keys() {
         return request.count();
+    }
+
+    /** Whether it was a writer's question, and read nothing of a user's. For a request that has been looked up. */
+    boolean isHandover() {
+        return request.waitMs() == GetRequest.HANDOVER_WAIT_MS
+                && request.count() == 1
+                && GetRequest.isHandoverKey(request.keyBytes(), request.keyOffset(0), request.keyLength(0))
+                && lookups.locatedBytes(first, end) == 0;
     }
 
     int replyBytes() {

@@ -3,7 +3,6 @@ package dev.tarn.server.read;
 import com.google.common.cache.CacheBuilder;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Quota;
-import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.runtime.Loop;
 import java.util.Map;
 
@@ -24,8 +23,7 @@ final class Quotas {
         return !isLimited(dataset.getQuota()) || debtOf(dataset).isSmall(clock.nowMs());
     }
 
-    void charge(Dataset dataset, int asked, int bytes, int waitMs) {
-        int keys = asked == 1 && waitMs == GetRequest.HANDOVER_WAIT_MS ? 0 : asked;
+    void charge(Dataset dataset, int keys, int bytes) {
         Quota quota = dataset.getQuota();
         if (isLimited(quota)) {
             debtOf(dataset)

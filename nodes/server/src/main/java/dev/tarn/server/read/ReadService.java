@@ -196,7 +196,7 @@ public final class ReadService implements GetService {
     private boolean reply(BatchRead read, long startNanos, long nowMs) {
         try {
             ByteBuf reply = read.answer(nowMs);
-            quotas.charge(read.dataset(), read.keys(), read.replyBytes(), read.waitMs());
+            quotas.charge(read.dataset(), read.isHandover() ? 0 : read.keys(), read.replyBytes());
             read.exchange().reply(reply);
             return true;
         } catch (Postponed e) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.log.memory.VirtualLoop;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Quota;
-import dev.tarn.protocol.get.GetRequest;
 import org.junit.jupiter.api.Test;
 
 class QuotasTest {
@@ -15,26 +14,12 @@ class QuotasTest {
     @Test
     void aDebtEndsWithTheQuotaThatItWasMadeUnder() {
         assertThat(quotas.admit(limitedTo(100), loop)).isTrue();
-        quotas.charge(limitedTo(100), 1, 1 << 20, 0);
+        quotas.charge(limitedTo(100), 1, 1 << 20);
         assertThat(quotas.admit(limitedTo(100), loop)).isFalse();
 
         assertThat(quotas.admit(limitedTo(1 << 20), loop)).isTrue();
-        quotas.charge(limitedTo(1 << 20), 1, 2 << 20, 0);
+        quotas.charge(limitedTo(1 << 20), 1, 2 << 20);
         assertThat(quotas.admit(limitedTo(1 << 20), loop)).isFalse();
-    }
-
-    @Test
-    void aWritersQuestionsCountAsNoKeys() {
-        Dataset dataset = Dataset.newBuilder()
-                .setId(1)
-                .setQuota(Quota.newBuilder().setKeysPerSecond(1))
-                .build();
-        for (int waitMs : new int[] {GetRequest.HANDOVER_WAIT_MS, 0}) {
-            for (int i = 0; i < 100; i++) {
-                quotas.charge(dataset, 1, 30, waitMs);
-            }
-            assertThat(quotas.admit(dataset, loop)).isEqualTo(waitMs > 0);
-        }
     }
 
     private static Dataset limitedTo(long bytesPerSecond) {
