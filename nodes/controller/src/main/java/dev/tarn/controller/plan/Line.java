@@ -114,13 +114,14 @@ final class Line {
         }
     }
 
-    /**
-     * It needs the previous base too, or a rollback would not be instant. And it must be fresh, as none is while the log
-     * holds its stream back: the replica that it replaces may have the only copy of lost records.
-     */
+    /** None is fresh while the log holds its stream back, when the replica that it replaces may have the only copy of lost records. */
     private boolean rebuilt(Node node) {
+        return hasCopied(node) && readiness.fresh(node.name(), layout.dataset.getId(), partition);
+    }
+
+    /** It needs the previous base too, or a rollback would not be instant. */
+    boolean hasCopied(Node node) {
         return serving(node)
-                && readiness.fresh(node.name(), layout.dataset.getId(), partition)
                 && layout.dataset.getVersionsList().stream()
                         .map(Version::getPushId)
                         .allMatch(push ->

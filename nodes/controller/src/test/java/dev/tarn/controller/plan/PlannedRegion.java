@@ -27,6 +27,7 @@ final class PlannedRegion implements Readiness {
     final Set<String> strained = new HashSet<>();
     RebuildBudget budget = RebuildBudget.DEFAULT;
     boolean rebuildsFinish = true;
+    boolean fresh = true;
     int copies;
     private final Map<String, Dataset> datasets = new TreeMap<>();
     private final int zones;
@@ -85,7 +86,7 @@ final class PlannedRegion implements Readiness {
         return this;
     }
 
-    private void apply(Place place) {
+    void apply(Place place) {
         Dataset dataset = datasets.get(place.getDataset());
         RegionPlacement.Builder placed = RegionPlacement.newBuilder();
         for (int partition = 0; partition < dataset.getSpec().getPartitions(); partition++) {
@@ -163,7 +164,7 @@ final class PlannedRegion implements Readiness {
 
     @Override
     public boolean fresh(String server, long datasetId, int partition) {
-        return true;
+        return fresh;
     }
 
     @Override

@@ -89,6 +89,23 @@ class PlannerTest {
     }
 
     @Test
+    void aCopyThatOnlyWaitsForTheLogHoldsUpNoOther() {
+        PlannedRegion region = new PlannedRegion(4, 4, 48).settle();
+        long held = region.replicas().get("s0");
+        region.fresh = false;
+        region.set("s0", Host.Status.GONE, false);
+        for (int round = 0; round < 20; round++) {
+            region.plan().forEach(region::apply);
+        }
+        assertThat(region.placements().stream().filter(line -> line.getJoiningCount() == 1))
+                .hasSize((int) held);
+        assertThat(region.replicas()).containsEntry("s0", held);
+
+        region.fresh = true;
+        assertThat(region.settle().replicas()).doesNotContainKey("s0");
+    }
+
+    @Test
     void tradingSlicesEndsWhateverTheMachinesTheBudgetAndTheFaults() {
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
