@@ -15,3 +15,5 @@ word still decides for a file without a time, and for a feed that was behind fro
 **Cost.** A feed that idled after the backup is refused too, until its offsets are set.
 
 **Test.** `GroupTest`, both of whose cases failed before.
+
+**Rerun.** Its script no longer shows it, and with a backup from after the last message the feed goes on.

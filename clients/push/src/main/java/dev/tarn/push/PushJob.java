@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
@@ -52,6 +53,9 @@ public final class PushJob {
     private final Dataset dataset;
     private final BlockSender sender;
     private final RestoredWriter restored;
+    /** By the seal that was asked for. A repeat must not carry them again, which would make another manifest. */
+    private final Map<SealPush, SealPush> withDeletes = new ConcurrentHashMap<>();
+
     private volatile PushTarget target;
     private volatile boolean writing = true;
     private volatile @Nullable PushColumns columns;
@@ -191,7 +195,7 @@ public final class PushJob {
                 seal.getConfirmed() ? CompletableFuture.completedFuture(null) : checkStreamedKeys(seal.getManifest());
         return counted.thenCompose(unused -> restored.finish())
                 .thenCompose(ends -> ends.isEmpty()
-                        ? OrderedDeletes.addTo(seal, client, dataset)
+                        ? carryDeletes(seal)
                         : CompletableFuture.completedFuture(seal.toBuilder()
                                 .addAllMinPosition(ends)
                                 .setRestored(true)
@@ -202,6 +206,14 @@ public final class PushJob {
                         : abortUnlessSealed(TarnException.from(failure)))
                 .thenCompose(Function.identity())
                 .whenComplete((unused, failure) -> writing = false);
+    }
+
+    private CompletableFuture<SealPush> carryDeletes(SealPush seal) {
+        SealPush earlier = withDeletes.get(seal);
+        return earlier != null
+                ? CompletableFuture.completedFuture(earlier)
+                : OrderedDeletes.addTo(seal, client, dataset)
+                        .thenApply(whole -> withDeletes.computeIfAbsent(seal, unused -> whole));
     }
 
     /** A seal without an answer may have gone through, and an abort settles whether the push can be served. */
