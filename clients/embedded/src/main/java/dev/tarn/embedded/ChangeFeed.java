@@ -1,5 +1,6 @@
 package dev.tarn.embedded;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
@@ -173,9 +174,13 @@ final class ChangeFeed implements Runnable {
         long bytes = 0;
         long shownAt = 0;
         for (byte[] key : keys) {
-            RowReader.Resolved row =
-                    seen.add(ByteBuffer.wrap(key)) ? serving.read(partition, _ -> read(reader, key)) : null;
-            if (row != null) {
+            if (!seen.add(ByteBuffer.wrap(key))) {
+                continue;
+            }
+            RowReader.Resolved row = serving.read(partition, _ -> read(reader, key));
+            if (row == null) {
+                tellTooLarge(serving, partition, key);
+            } else {
                 byte[] value = row.value();
                 rows.add(new Row(dataset, key, value));
                 bytes += value == null ? 0 : value.length;
@@ -197,8 +202,22 @@ final class ChangeFeed implements Runnable {
             if (e.code() != ErrorCode.TOO_LARGE) {
                 throw e;
             }
-            LOG.warn("A listener is not told of a row: {}", e.getMessage());
             return null;
+        }
+    }
+
+    /** Alone and only once, so that a listener which doesn't expect such a row still gets all others. */
+    private void tellTooLarge(Serving serving, int partition, byte[] key) {
+        announce(serving, partition, 0);
+        try {
+            listener.onChanges(List.of(Row.tooLarge(serving.view().dataset(), key)));
+        } catch (RuntimeException e) {
+            if (Throwables.getCausalChain(e).stream()
+                    .noneMatch(
+                            cause -> cause instanceof TarnException refusal && refusal.code() == ErrorCode.TOO_LARGE)) {
+                throw e;
+            }
+            LOG.warn("A listener failed at a row that is too large, and may keep its old value", e);
         }
     }
 

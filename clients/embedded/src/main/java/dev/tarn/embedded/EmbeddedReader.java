@@ -37,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -210,12 +211,21 @@ public final class EmbeddedReader implements AutoCloseable {
         }
         for (int partition : serving.partitions()) {
             try (RowCursor rows = await(core.follower.snapshot(serving, partition))) {
-                for (RowCursor.Row row = rows.next(); row != null; row = rows.next()) {
-                    action.accept(new Row(serving.view().dataset(), row.key(), rows.value(row)));
+                for (Row row = next(rows, serving); row != null; row = next(rows, serving)) {
+                    action.accept(row);
                 }
             }
         }
         return serving.version();
+    }
+
+    private static @Nullable Row next(RowCursor rows, Serving serving) {
+        try {
+            RowCursor.Row row = rows.next();
+            return row == null ? null : new Row(serving.view().dataset(), row.key(), rows.value(row));
+        } catch (RowCursor.Oversized row) {
+            return Row.tooLarge(serving.view().dataset(), row.key());
+        }
     }
 
     /**

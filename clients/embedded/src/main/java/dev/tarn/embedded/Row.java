@@ -10,13 +10,23 @@ import java.nio.ByteBuffer;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A key and what it reads as. */
+/** A key and what it reads as. For a row that has outgrown any read, asking for the value throws TOO_LARGE, as a get does. */
 public final class Row {
     private final DatasetCodec codec;
     private final byte[] key;
     private final byte @Nullable [] value;
+    private final boolean tooLarge;
+
+    static Row tooLarge(Dataset dataset, byte[] key) {
+        return new Row(dataset, key, null, true);
+    }
 
     Row(Dataset dataset, byte[] key, byte @Nullable [] value) {
+        this(dataset, key, value, false);
+    }
+
+    private Row(Dataset dataset, byte[] key, byte @Nullable [] value, boolean tooLarge) {
+        this.tooLarge = tooLarge;
         this.key = key;
         this.value = value;
         DatasetCodec known = DatasetCodec.of(dataset);
@@ -34,6 +44,10 @@ public final class Row {
 
     /** As a {@code RawDataset} gives it; null if the key is absent. */
     public byte @Nullable [] valueBytes() {
+        if (tooLarge) {
+            throw new TarnException(
+                    ErrorCode.TOO_LARGE, "The row is too large to be read whole. Select some of its fields");
+        }
         return value;
     }
 
@@ -44,6 +58,7 @@ public final class Row {
 
     /** For a dataset of records: the row without its key columns, or null if the key is absent. */
     public @Nullable GenericRecord record() {
-        return value == null ? null : codec.values().reader().toRecord(value);
+        byte[] bytes = valueBytes();
+        return bytes == null ? null : codec.values().reader().toRecord(bytes);
     }
 }

@@ -64,6 +64,12 @@ final class SimApplication extends SimNode {
     void launch(SimProcess started) {
         localReadsBefore = life == null ? 0 : localReads();
         SimClient client = world.newClient(started);
+        EmbeddedOptions options = EmbeddedOptions.of(Rows.DATASET, disk.dir()).withPartitions(partitions);
+        life = new Life(client, embed(started, client, options), new Mirror());
+        life.reader().listen(life.mirror());
+    }
+
+    EmbeddedCore embed(SimProcess started, SimClient client, EmbeddedOptions options) {
         Resources.Lane lane = new Resources.Lane(world.network.transport(started), started.workers());
         Resources resources = new Resources(
                 started,
@@ -75,12 +81,7 @@ final class SimApplication extends SimNode {
                 false,
                 world.shape.sizes(),
                 Resources.Machine.roomy(0));
-        EmbeddedOptions options = EmbeddedOptions.of(Rows.DATASET, disk.dir()).withPartitions(partitions);
-        life = new Life(
-                client,
-                new EmbeddedCore(client.tarn(), options, resources, null, started.workers(), world.random),
-                new Mirror());
-        life.reader().listen(life.mirror());
+        return new EmbeddedCore(client.tarn(), options, resources, null, started.workers(), world.random);
     }
 
     private Log forbiddenLog() {

@@ -1,0 +1,17 @@
+# W93: an embedded reader's listener wasn't told of a row that had outgrown any read
+
+**Found by** a tester, a model, as a lead.
+
+**How it showed.** Sets took a row past 64 MiB, and the listener's copy kept an older value.
+
+**Cause.** The feed skipped a row that it couldn't read, and a scan ended at it.
+
+**Fix.** Both give a `Row` with the key, whose value throws `TOO_LARGE` as a get does. A listener gets it in a call of its own,
+which is not repeated if that refusal fails it.
+
+**Options.** Telling it as absent would be a wrong answer. Repeating the call would hold up all other keys of a listener that
+was written for 0.2.0. One that doesn't catch the refusal still keeps its old value, and that is logged.
+
+**Cost.** None.
+
+**Test.** `ListenerOfLargeRowTest`, which failed before. It doesn't cover the scan.
