@@ -10,4 +10,4 @@
 
 **Cost.** None. The server's own metrics still count them.
 
-**Test.** `DatasetReadsTest.aWritersQuestionsAreNoReads`, which failed before.
+**Test.** `GroupedReadTest.norIsItAmongTheHottestKeys`, which failed before.

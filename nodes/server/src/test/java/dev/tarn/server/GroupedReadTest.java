@@ -106,12 +106,7 @@ class GroupedReadTest {
     void onlyAWritersQuestionCountsAsNoKeyOfAQuota() {
         rig.change(dataset -> dataset.getQuotaBuilder().setKeysPerSecond(1));
         rig.loop.runFor(1_000);
-        KeyPlacement placement = KeyPlacement.of(rig.dataset().getSpec());
-        byte[] question = IntStream.range(0, 100)
-                .mapToObj(GetRequest::handoverKey)
-                .filter(key -> placement.partition(key) == 0)
-                .findFirst()
-                .orElseThrow();
+        byte[] question = question();
         assertThat(isRefusedAtLast(question)).isFalse();
         assertThat(isRefusedAtLast(KEYS.get(0).getBytes(UTF_8)))
                 .as("a key that exists")
@@ -126,10 +121,34 @@ class GroupedReadTest {
                 .isTrue();
     }
 
+    @Test
+    void norIsItAmongTheHottestKeys() {
+        byte[] read = KEYS.get(0).getBytes(UTF_8);
+        for (int i = 0; i < 120; i++) {
+            rig.server("b").serveTogether(List.of(withAWritersWait(question()), withAWritersWait(read)));
+            rig.loop.runFor(100);
+        }
+        assertThat(rig.server("b").report().getTraffic(0).getHotKeysList())
+                .extracting(hot -> hot.getKey().toByteArray())
+                .containsExactly(read);
+    }
+
+    private byte[] question() {
+        KeyPlacement placement = KeyPlacement.of(rig.dataset().getSpec());
+        return IntStream.range(0, 100)
+                .mapToObj(GetRequest::handoverKey)
+                .filter(key -> placement.partition(key) == 0)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static GetRequest withAWritersWait(byte[] key) {
+        return new GetRequest(Rig.DATASET, 1, new byte[][] {key}, new long[1], GetRequest.HANDOVER_WAIT_MS, null);
+    }
+
     private boolean isRefusedAtLast(byte[] key) {
         rig.loop.runFor(3_000);
-        GetRequest get =
-                new GetRequest(Rig.DATASET, 1, new byte[][] {key}, new long[1], GetRequest.HANDOVER_WAIT_MS, null);
+        GetRequest get = withAWritersWait(key);
         for (int i = 0; i < 5; i++) {
             rig.server("b").serveTogether(List.of(get));
         }

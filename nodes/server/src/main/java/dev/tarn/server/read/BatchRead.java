@@ -253,9 +253,9 @@ final class BatchRead {
                 0, nowMs + 1 - (first == end ? behindFreshAsOfMs : Math.min(controlFreshAsOfMs, streamFreshAsOfMs)));
     }
 
-    /** Adds it to its dataset's traffic, if it was answered. */
+    /** Adds it to its dataset's traffic, if it was a read and was answered. */
     void count(long nanos, long seed) {
-        if (replyBytes > 0) {
+        if (replyBytes > 0 && !isHandover()) {
             source().reads().record(request, replyBytes, nanos, seed);
         }
     }

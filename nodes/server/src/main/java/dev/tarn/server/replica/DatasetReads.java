@@ -2,7 +2,6 @@ package dev.tarn.server.replica;
 
 import dev.tarn.proto.DatasetTraffic;
 import dev.tarn.protocol.LatencyBuckets;
-import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.RequestCodec;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -27,10 +26,6 @@ public final class DatasetReads {
      * @param seed differs from one request to the next, and chooses the sample
      */
     public void record(RequestCodec request, int replyBytes, long nanos, long seed) {
-        if (request.waitMs() == GetRequest.HANDOVER_WAIT_MS && request.count() == 1) {
-            // A writer's question, about a key that nobody reads.
-            return;
-        }
         keys.add(request.count());
         bytes.add(replyBytes);
         requests[LatencyBuckets.of(nanos)].increment();

@@ -13,7 +13,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,21 +46,6 @@ class DatasetReadsTest {
             });
         }
         assertThat(reads.traffic(1, 20_000).getHotKeysList()).isEmpty();
-    }
-
-    @Test
-    void aWritersQuestionsAreNoReads() {
-        ByteBuf encoded = Unpooled.buffer();
-        RequestCodec.write(
-                new GetRequest(1, 1, new byte[1][4], new long[] {7}, GetRequest.HANDOVER_WAIT_MS, null), encoded);
-        request.read(encoded);
-        reads.traffic(1, 0);
-        for (int i = 0; i < 100; i++) {
-            reads.record(request, 100, 50_000, random.nextLong());
-        }
-        DatasetTraffic traffic = reads.traffic(1, 5_000);
-        assertThat(traffic.getHotKeysList()).isEmpty();
-        assertThat(traffic.getKeysPerSecond()).isZero();
     }
 
     private void record(int batch, String hot, long nanos) {
