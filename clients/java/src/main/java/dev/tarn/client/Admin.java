@@ -303,6 +303,19 @@ public final class Admin {
                 .thenCompose(served -> version == 0 ? CompletableFuture.completedFuture(served) : onceNamed(served));
     }
 
+    /**
+     * As {@link #awaitServed}, for the version that an aborted canary has left. Replicas that have halted over lost records
+     * go on only once that loss is accepted, which the canary had kept from happening, so it doesn't wait for them.
+     */
+    public CompletableFuture<Dataset> awaitCanaryGone(Dataset afterAbort, Duration timeout) {
+        return States.lossReported(state(), afterAbort.getId())
+                ? CompletableFuture.completedFuture(afterAbort)
+                : awaitServed(
+                        afterAbort.getSpec().getName(),
+                        States.currentVersion(afterAbort).getNumber(),
+                        timeout);
+    }
+
     private static boolean served(ClusterState state, Dataset dataset, long version) {
         return dataset.getVersionsList().stream()
                 .anyMatch(kept -> kept.getNumber() >= version

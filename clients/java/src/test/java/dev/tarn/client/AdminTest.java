@@ -53,6 +53,21 @@ class AdminTest {
     }
 
     @Test
+    void anAbortWaitsForARegionThatIsBehindUnlessItHasHaltedOverALoss() {
+        Region.Builder west = admin.state().getRegionsOrThrow("west").toBuilder();
+        west.getProgressBuilder().addBehindDatasets(1);
+        for (boolean halted : new boolean[] {false, true}) {
+            west.getProgressBuilder().addAllLostDatasets(halted ? List.of(1L) : List.of());
+            cluster.change(state -> state.putRegions("west", west.build()));
+            loop.runFor(1000);
+            CompletableFuture<?> gone =
+                    admin.awaitCanaryGone(admin.state().getDatasetsOrThrow("d"), Duration.ofMinutes(1));
+            loop.runFor(10_000);
+            assertThat(gone.isDone()).isEqualTo(halted);
+        }
+    }
+
+    @Test
     void statusNamesTheFirstLiveReplicaAsLeader() {
         cluster.change(state -> state.putServers(
                 "west-0",

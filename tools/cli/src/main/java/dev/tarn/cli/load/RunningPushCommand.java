@@ -110,7 +110,7 @@ public abstract class RunningPushCommand extends AdminCommand {
                     .filter(push -> push.getVersion() > 0)
                     .isPresent()) {
                 // It was a canary, and its region goes back under a new number.
-                await(admin.awaitServed(name, States.currentVersion(dataset).getNumber(), TIMEOUT));
+                await(admin.awaitCanaryGone(dataset, TIMEOUT));
             }
             String push = DatasetRows.pushId(pushId);
             print(Output.object().put("aborted", push), "Aborted push " + push + " of " + name + ".");
