@@ -47,9 +47,7 @@ final class Amounts {
     static boolean isWhole(Schema.Field field) {
         Kind kind = Kind.of(Types.nonNull(field.schema()));
         if (!kind.isNumber() || kind == Kind.DECIMAL) {
-            throw new Misfit("is " + Types.describe(field.schema())
-                            + "; only an int, long, float or double can be added to")
-                    .in(field.name());
+            throw Misfit.unsuited(field, "only an int, long, float or double can be added to");
         }
         return kind.isInteger();
     }

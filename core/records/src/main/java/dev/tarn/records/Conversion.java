@@ -90,6 +90,16 @@ final class Conversion {
 
     /** Key columns may be missing, since a value has none. */
     static void checkFields(Schema from, Schema to, List<String> keyColumns) {
+        boolean[] given = checkColumns(from, to, keyColumns);
+        for (Schema.Field field : to.getFields()) {
+            if (!given[field.pos()] && !Types.isOptional(field) && !keyColumns.contains(field.name())) {
+                throw new Misfit("is missing, and has no default").in(field.name());
+            }
+        }
+    }
+
+    /** Lets any field be missing, and returns by their positions which are not. */
+    static boolean[] checkColumns(Schema from, Schema to, List<String> keyColumns) {
         boolean[] given = new boolean[to.getFields().size()];
         for (Schema.Field column : from.getFields()) {
             Schema.Field field = Names.target(from, column, to);
@@ -107,11 +117,7 @@ final class Conversion {
                 throw e.in(column.name());
             }
         }
-        for (Schema.Field field : to.getFields()) {
-            if (!given[field.pos()] && !Types.isOptional(field) && !keyColumns.contains(field.name())) {
-                throw new Misfit("is missing, and has no default").in(field.name());
-            }
-        }
+        return given;
     }
 
     /** The path of a field of the source that an earlier schema has, and the newest has not. */

@@ -47,6 +47,14 @@ final class Misfit extends TarnException {
                 .ofSchema();
     }
 
+    /** The field's type rules an operation out, whatever the value. */
+    static Misfit unsuited(Schema.Field field, String rule) {
+        Misfit misfit = Types.isUntyped(field.schema())
+                ? untyped()
+                : new Misfit("is " + Types.describe(field.schema()) + "; " + rule).ofSchema();
+        return misfit.in(field.name());
+    }
+
     static Misfit unknownField(Schema record, String name) {
         Misfit unknown = new Misfit("is not in the schema, which has "
                 + showNames(record.getFields().stream().map(Schema.Field::name)));

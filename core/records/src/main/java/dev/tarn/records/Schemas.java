@@ -127,11 +127,21 @@ public final class Schemas {
 
     /** The type of a key column or a field, in the newest schema that has it. */
     public Optional<Schema> fieldType(String name) {
+        return newestField(name).map(Schema.Field::schema);
+    }
+
+    /** A key column or a field, as the newest schema that has it defines it. */
+    public Optional<Schema.Field> newestField(String name) {
         return usableIds()
                 .mapToObj(id -> Optional.ofNullable(Names.find(row(id), name)))
                 .flatMap(Optional::stream)
-                .findFirst()
-                .map(Schema.Field::schema);
+                .findFirst();
+    }
+
+    /** Whether some schema has a place for each of the input's columns. Unlike {@link #find}, it asks for no others. */
+    public boolean hasColumns(Schema input) {
+        SchemaRules.checkShape(input);
+        return usableIds().anyMatch(id -> passes(() -> Conversion.checkColumns(input, row(id), keyColumns)));
     }
 
     /**

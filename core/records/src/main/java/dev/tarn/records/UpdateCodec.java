@@ -263,8 +263,7 @@ public final class UpdateCodec {
 
     private static void requireArray(Schema.Field field) {
         if (Types.nonNull(field.schema()).getType() != Schema.Type.ARRAY) {
-            throw new Misfit("is " + Types.describe(field.schema()) + "; only an array can be appended to")
-                    .in(field.name());
+            throw Misfit.unsuited(field, "only an array can be appended to");
         }
     }
 

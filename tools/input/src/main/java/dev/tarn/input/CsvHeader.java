@@ -27,9 +27,12 @@ final class CsvHeader {
     private final List<Integer> keyPositions;
 
     CsvHeader(Line line, Columns columns) {
-        names = columns.respell(Arrays.stream(line.cells())
-                .map(cell -> Strings.nullToEmpty(cell).strip())
-                .toList());
+        names = columns.respell(
+                Arrays.stream(line.cells())
+                        .map(cell -> Strings.nullToEmpty(cell).strip())
+                        .toList(),
+                all -> Columns.untyped(
+                        all.stream().filter(name -> !name.isEmpty()).distinct().toList()));
         for (String key : columns.keys()) {
             if (!names.contains(key)) {
                 throw line.place()

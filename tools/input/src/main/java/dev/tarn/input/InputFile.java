@@ -77,9 +77,10 @@ record InputFile(
             Schema stored = format == Format.PARQUET ? ParquetRows.schema(path, columns) : AvroRows.schema(path);
             List<String> own =
                     stored.getFields().stream().map(Schema.Field::name).toList();
-            List<String> names = new ArrayList<>(columns.respell(own));
             List<Schema> types = new ArrayList<>(
                     stored.getFields().stream().map(Schema.Field::schema).toList());
+            List<String> names =
+                    new ArrayList<>(columns.respell(own, all -> AvroTypes.record(stored.getFullName(), all, types)));
             for (String column : folderColumns(columns).keySet()) {
                 if (!names.contains(column)) {
                     names.add(column);
@@ -120,7 +121,8 @@ record InputFile(
         List<String> keys = columns.keys().stream()
                 .filter(key -> !fromFolders.contains(key))
                 .toList();
-        return new CsvRows(name, text(), new Columns(keys, columns.row(), columns.needSchema()), options);
+        return new CsvRows(
+                name, text(), new Columns(keys, columns.row(), columns.needSchema(), columns.fit()), options);
     }
 
     private TextStream text() throws IOException {

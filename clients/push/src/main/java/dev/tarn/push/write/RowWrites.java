@@ -1,5 +1,7 @@
 package dev.tarn.push.write;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -17,6 +19,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Names;
 import dev.tarn.records.Row;
 import dev.tarn.records.Times;
+import dev.tarn.records.Types;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +41,9 @@ public final class RowWrites {
     /** The columns that are not set as they are: amounts, items, and those that only steer the write. */
     private final Set<String> apart = new HashSet<>();
 
+    /** The fields that are added or appended to, also those that have since been removed. */
+    private final Schema merged;
+
     private final Map<Schema, Schema> withoutApart = new MapMaker().weakKeys().makeMap();
 
     public RowWrites(Dataset dataset, WriteRules rules) {
@@ -47,11 +53,20 @@ public final class RowWrites {
         if (codec.isBytes() && (rules.mode() == Mode.MERGE || !rules.hasOnlyFields())) {
             throw invalid("A dataset of bytes has no columns: it takes only whole rows of key and value");
         }
+        List<Schema.Field> fields = new ArrayList<>();
         Stream.concat(rules.add().stream(), rules.append().stream()).forEach(column -> {
-            if (!apart.add(field(column).name())) {
+            Schema.Field field = field(column);
+            if (!apart.add(field.name())) {
                 throw invalid("'" + column + "' is named twice by --add and --append");
             }
+            fields.add(field);
         });
+        merged = Types.record(
+                AvroTypes.ROW,
+                null,
+                () -> fields.stream()
+                        .map(field -> new Schema.Field(field, field.schema()))
+                        .toList());
         for (String column : new String[] {rules.at(), rules.id(), rules.deleteIf()}) {
             if (column != null && Names.find(codec.schemas().newestRow(), column) == null) {
                 apart.add(column);
@@ -65,6 +80,24 @@ public final class RowWrites {
 
     public boolean hasKey(Row row) {
         return cells(row).keySet().containsAll(codec.schemas().keyColumns());
+    }
+
+    /** Whether rows of a schema can be written at all. If not, their values are not to blame. */
+    public boolean takes(Schema rows) {
+        if (codec.isBytes()) {
+            return true;
+        }
+        Set<String> columns =
+                rows.getFields().stream().map(field -> spelling(field.name())).collect(toSet());
+        boolean steered = Stream.of(rules.id(), rules.at(), orderBy.isEmpty() ? null : orderBy)
+                .allMatch(column -> column == null || columns.contains(spelling(column)));
+        return steered
+                && switch (rules.mode()) {
+                    case DELETE -> true;
+                    case MERGE -> codec.schemas().hasColumns(withoutApart(rows));
+                    case WHOLE, REPLACE ->
+                        codec.schemas().find(withoutApart(rows)).isPresent();
+                };
     }
 
     public List<Change> of(Row row) {
@@ -232,15 +265,19 @@ public final class RowWrites {
 
     private String spelling(String column) {
         Schema.Field field = Names.find(codec.schemas().newestRow(), column);
+        field = field != null ? field : Names.find(merged, column);
         return field == null ? column : field.name();
     }
 
     private Schema.Field field(String column) {
         Schema.Field field = Names.find(codec.schemas().newestValue(), column);
-        if (field == null) {
-            throw invalid("--add and --append take fields of the dataset's values, and '" + column + "' is none");
-        }
-        return field;
+        return field != null
+                ? field
+                : codec.schemas()
+                        .newestField(column)
+                        .filter(removed -> !codec.schemas().keyColumns().contains(removed.name()))
+                        .orElseThrow(() -> invalid("--add and --append take fields of the dataset's values, and '"
+                                + column + "' is none"));
     }
 
     private static TarnException invalid(String cause) {

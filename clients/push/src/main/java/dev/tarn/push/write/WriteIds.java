@@ -32,7 +32,11 @@ public final class WriteIds {
         Kind main = !rules.add().isEmpty() ? Kind.ADD : !rules.append().isEmpty() ? Kind.APPEND : Kind.SET;
         String own = id.replace(MARK, MARK + MARK)
                 + (change.kind() == main || change.kind() == Kind.WHOLE ? "" : MARK + letter(change.kind()));
-        Limits.check("An id's size in bytes", Utf8.encodedLength(own), Limits.WRITE_ID_BYTES);
+        try {
+            Limits.check("An id's size in bytes", Utf8.encodedLength(own), Limits.WRITE_ID_BYTES);
+        } catch (IllegalArgumentException e) {
+            throw new TarnException(ErrorCode.INVALID, "the id has half of a surrogate pair", e);
+        }
         return own;
     }
 

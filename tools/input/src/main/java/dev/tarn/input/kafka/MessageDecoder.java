@@ -51,6 +51,19 @@ final class MessageDecoder {
         writes = newer;
     }
 
+    /** Whether the message is a sound value of the Avro schema, and the dataset can't take that. */
+    boolean hasUnfitSchema(ConsumerRecord<byte[], byte[]> message) {
+        if (avro == null || message.value() == null || writes.takes(avro.getSchema())) {
+            return false;
+        }
+        try {
+            var _ = read(avro, message.value());
+            return true;
+        } catch (TarnException garbage) {
+            return false;
+        }
+    }
+
     List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
         if (message.value() == null) {
             return List.of(writes.tombstone(messageKey(message), Instant.ofEpochMilli(message.timestamp())));

@@ -61,6 +61,11 @@ final class Screen {
                 throw new TarnException(e.code(), problem, e);
             }
             boolean bad = DatasetCodec.blamesInput(e);
+            if (bad && decoder.hasUnfitSchema(message)) {
+                bad = false;
+                problem += ". The Avro schema lacks a column that the writes need, or fits none of the dataset's"
+                        + " schemas. Correct the options, or register one with `tarn dataset schema`";
+            }
             if (!options.skipBad()) {
                 throw new TarnException(
                         e.code(), problem + (bad ? ". To pass over such messages, add --skip-bad" : ""), e);

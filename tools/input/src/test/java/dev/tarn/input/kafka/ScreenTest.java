@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.push.write.Change;
 import dev.tarn.push.write.WriteRules;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,12 +115,80 @@ class ScreenTest implements Screen.Schemas {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'null',true", "'null',false", "'string',true", "'string',false"})
+    void skipsNothingWhileAColumnsTypeTakesNoAmountsOrItems(String type, boolean adds) {
+        List<String> column = List.of("n");
+        WriteRules rules = adds
+                ? merging(column, null)
+                : WriteRules.of(false, false, false, List.of(), column, 5, null, null, null);
+        Screen stuck = screenOf(rules, null, row("{'name':'n','type':'" + type + "'}"));
+
+        assertThatThrownBy(() -> stuck.decode(message(0, "{'id':'ann','n':1}"))).hasMessageContaining("Field 'n'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,event", "false,event", "true,typo"})
+    void skipsNothingWhileNoSchemaHasTheAvroSchemasColumns(boolean merge, String id) {
+        Schema avro = fields().requiredString("city").requiredString("event").endRecord();
+        WriteRules rules = WriteRules.of(merge, false, false, List.of(), List.of(), 0, null, id, null);
+        ConsumerRecord<byte[], byte[]> sound = new ConsumerRecord<>("t", 0, 0, null, new byte[] {2, 'k', 2, 0, 2, 'e'});
+        String withEvent = fields().optionalString("city")
+                .optionalString("event")
+                .endRecord()
+                .toString();
+        Screen stuck = screenOf(rules, avro, id.equals("event") ? OLD.getSchemas(0) : withEvent);
+
+        assertThatThrownBy(() -> stuck.decode(sound)).hasMessageContaining("The Avro schema");
+        assertThat(stuck.decode(new ConsumerRecord<>("t", 0, 1, null, new byte[] {9})))
+                .isEmpty();
+        if (id.equals("event")) {
+            Screen mended = screenOf(rules, avro, NEW.getSchemas(1));
+            assertThat(mended.decode(sound)).hasSize(1);
+            assertThat(mended.decode(new ConsumerRecord<>("t", 0, 1, null, new byte[] {9})))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void skipsAnIdWithHalfASurrogatePair() {
+        Screen ids = screenOf(merging(List.of("n"), "event"), null, OLD.getSchemas(0));
+        assertThat(ids.decode(message(0, "{'id':'ann','n':1,'event':'x\\ud83d'}")))
+                .isEmpty();
+    }
+
+    @Test
+    void goesOnAddingToARemovedColumn() {
+        String amount = "{'name':'%s','type':['null','long'],'default':null}";
+        Screen later = screenOf(
+                merging(List.of("views", "CLICKS"), null),
+                null,
+                row(amount.formatted("views") + "," + amount.formatted("clicks")),
+                row(amount.formatted("views")));
+
+        assertThat(later.decode(message(0, "{'id':'ann','views':1,'Clicks':1}")))
+                .extracting(Change::kind)
+                .containsExactly(Change.Kind.ADD);
+    }
+
+    private static WriteRules merging(List<String> add, @Nullable String id) {
+        return WriteRules.of(false, false, false, add, List.of(), 0, null, id, null);
+    }
+
+    private static String row(String fields) {
+        return "{'type':'record','name':'R','fields':[{'name':'id','type':'string'}," + fields + "]}";
+    }
+
     private static Screen screenOf(String... schemas) {
+        return screenOf(SKIP_BAD.rules(), null, schemas);
+    }
+
+    private static Screen screenOf(WriteRules rules, @Nullable Schema avro, String... schemas) {
         Dataset.Builder builder = OLD.toBuilder().clearSchemas();
         List.of(schemas).forEach(schema -> builder.addSchemas(schema.replace('\'', '"')));
         Dataset dataset = builder.build();
         return new Screen(
-                SKIP_BAD,
+                new Ingest.Options("t", Map.of(), avro, null, rules, true, false, false, false),
                 dataset,
                 new Screen.Schemas() {
                     @Override
@@ -143,7 +214,7 @@ class ScreenTest implements Screen.Schemas {
         return 10L * ++catchUps;
     }
 
-    private static SchemaBuilder.FieldAssembler<org.apache.avro.Schema> fields() {
+    private static SchemaBuilder.FieldAssembler<Schema> fields() {
         return SchemaBuilder.record("R").fields().requiredString("id").requiredInt("n");
     }
 
