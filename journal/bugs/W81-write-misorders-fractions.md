@@ -8,8 +8,11 @@
 
 **Fix.** After a date with its time, or a count since 1970 of 10 or 13 digits, they are a fraction, and none is 0.
 
-**Options.** Every point as a decimal one would misorder the counters of rolled logs, such as `2027-01-06.10`.
+**Options.** Every point as a decimal one would misorder the counters of rolled logs, such as `2027-01-06.10`. The first fix did so for a counter
+after a whole time, as a tester, a model, showed. So digits count files if none has three, or they run on from 99 to 100.
 
 **Cost.** None.
 
 **Test.** `WholeInputTest.listsCodesAsTextAndNumbersByValue`, three of whose new cases failed before.
+
+**Rerun.** Its script no longer shows it, in one run without its control.

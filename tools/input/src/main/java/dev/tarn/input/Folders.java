@@ -1,6 +1,7 @@
 package dev.tarn.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Strings;
 import dev.tarn.protocol.ErrorCode;
@@ -174,10 +175,11 @@ final class Folders {
             List<String> names = listing.map(child -> child.getFileName().toString())
                     .sorted()
                     .toList();
+            boolean fractions = haveFractions(names);
             return areCodes(names)
                     ? names
                     : names.stream()
-                            .sorted(Comparator.comparing(Folders::padded))
+                            .sorted(Comparator.comparing(name -> padded(name, fractions)))
                             .toList();
         }
     }
@@ -196,20 +198,34 @@ final class Folders {
                         > 1;
     }
 
+    /** Digits after a time's point may also count rolled files. Those stay short, or run on from 99 to 100. */
+    private static boolean haveFractions(List<String> names) {
+        Set<String> digits = names.stream()
+                .flatMap(name -> CODE_OR_NUMBER.matcher(name).results())
+                .map(number -> Strings.nullToEmpty(number.group("fraction")))
+                .collect(toSet());
+        return digits.stream().anyMatch(after -> after.length() > 2)
+                && digits.stream()
+                        .noneMatch(after -> after.matches("10+") && digits.contains("9".repeat(after.length() - 1)));
+    }
+
     /** What stays of a name when its file is compressed or converted. */
     static String stem(String name) {
         return EXTENSIONS.matcher(name).replaceFirst("");
     }
 
     /** Spark and Hive don't pad the numbers in folders' names, yet hour=9 comes before hour=10. */
-    private static String padded(String name) {
+    private static String padded(String name, boolean fractions) {
         return CODE_OR_NUMBER.matcher(name).replaceAll(number -> {
             String time = number.group("time");
-            // After a time, the digits beyond a point are a fraction. Elsewhere they count files, as in 2027-01-06.10.
-            return time == null
-                    ? widened(number)
-                    : DIGITS.matcher(time).replaceAll(Folders::widened) + "."
-                            + Strings.padEnd(Strings.nullToEmpty(number.group("fraction")), LONGEST_NUMBER, '0');
+            if (time == null) {
+                return widened(number);
+            }
+            String after = Strings.nullToEmpty(number.group("fraction"));
+            return DIGITS.matcher(time).replaceAll(Folders::widened) + "."
+                    + (fractions
+                            ? Strings.padEnd(after, LONGEST_NUMBER, '0')
+                            : Strings.padStart(after, LONGEST_NUMBER, '0'));
         });
     }
 

@@ -23,8 +23,8 @@ final class Shards {
     /** Beam, TensorFlow and Hugging Face name the total. */
     private static final Pattern WITH_TOTAL = Pattern.compile("(|.*\\D)(\\d{1,12})[-_]of[-_](\\d{1,12})(\\D.*|)");
     /** Hadoop, Spark, Dask and BigQuery count from 0. */
-    private static final Pattern COUNTED =
-            Pattern.compile("(part[-.](?:[mr]-)?(?!\\d{7})|.*\\D(?=0\\d{11}(?:\\.|$)))(\\d{1,12})(\\D.*|)");
+    private static final Pattern COUNTED = Pattern.compile(
+            "(part[-.](?:[mr]-)?(?!\\d{7}|\\p{XDigit}{8}-\\p{XDigit}{4}-)|.*\\D(?=0\\d{11}(?:\\.|$)))(\\d{1,12})(\\D.*|)");
 
     /** Their names have numbers of five digits or more, or Dask's dot. People count from 1 too. */
     private static final Pattern FROM_ZERO = Pattern.compile("part\\..*|\\D*\\d{5}.*|.*\\d{12}.*");
@@ -101,7 +101,7 @@ final class Shards {
             int before = content.read();
             int last = content.read();
             // The second is UTF-16's.
-            return last == '\n' || (before == '\n' && last == 0);
+            return last == '\n' || last == '\r' || (before == '\n' && last == 0);
         }
     }
 

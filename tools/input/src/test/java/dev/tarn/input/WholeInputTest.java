@@ -76,6 +76,8 @@ class WholeInputTest {
                 "2027-01-06.9.csv 2027-01-06.10.csv",
                 "2027010616.9.csv 2027010616.10.csv",
                 "part.9.csv part.10.csv",
+                "ev-1799251200123.2.csv ev-1799251200123.9.csv ev-1799251200123.12.csv",
+                "2027-01-06-16-00-00.98.csv 2027-01-06-16-00-00.99.csv 2027-01-06-16-00-00.100.csv",
                 "0009UUID.json 000aUUID.json 0010UUID.json last.json",
                 "9-0009UUID.json 9-000aUUID.json 10-0009UUID.json",
                 "01JGFJJZ000000000000000009 01JGFJJZ00000000000000000A 01JGFJJZ000000000000000010 notes"
@@ -134,6 +136,18 @@ class WholeInputTest {
     }
 
     @Test
+    void takesFlinksPartsAndThoseThatEndInACarriageReturn() throws IOException {
+        Files.createFile(dir.resolve("_SUCCESS"));
+        for (String part : List.of("3", "71")) {
+            Files.writeString(
+                    dir.resolve("part-" + (part + "f2a9c1e").substring(0, 8) + "-1d3a-42e0-88ab-fbcdd247c2e1-0"),
+                    "id,n\n" + part + ",1\n");
+        }
+        Files.writeString(dir.resolve("part-00000.csv"), "id,n\r5,1\r");
+        assertThat(Loaded.from(keyedBy("id"), dir).rows()).hasSize(3);
+    }
+
+    @Test
     void refusesAnIntegerThatADoubleWouldRound() throws IOException {
         Dataset dataset = keyedBy("id").toBuilder().addSchemas("""
                 {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"}, {"name": "v", "type": "double"}]}""").build();
@@ -166,6 +180,36 @@ class WholeInputTest {
         Path file = Files.writeString(dir.resolve("rows"), "id,v\n1,\" two words \"\n2,7\n3,\n");
         assertThat(Loaded.from(dataset, file).rows().values())
                 .containsExactly("{'v':' two words '}", "{'v':7}", "{'v':null}");
+    }
+
+    @Test
+    void aFileWithARemovedColumnKeepsTheOldNameOfARenamedOne() throws IOException {
+        Schema first = SchemaBuilder.record("R")
+                .fields()
+                .requiredLong("id")
+                .optionalLong("score")
+                .optionalLong("old")
+                .endRecord();
+        Dataset dataset = keyedBy("id").toBuilder()
+                .addSchemas(first.toString())
+                .addSchemas("""
+                {"type": "record", "name": "R", "fields": [{"name": "id", "type": "long"},
+                  {"name": "rank", "aliases": ["score"], "type": ["null", "long"], "default": null}]}""")
+                .build();
+        Path avro = dir.resolve("rows.avro");
+        try (var out = new DataFileWriter<>(new GenericDatumWriter<>(first)).create(first, avro.toFile())) {
+            out.append(new GenericRecordBuilder(first)
+                    .set("id", 1L)
+                    .set("score", 2L)
+                    .set("old", 3L)
+                    .build());
+        }
+        for (Path file : List.of(avro, Files.writeString(dir.resolve("rows.csv"), "ID,score,old\n1,2,3\n"))) {
+            assertThat(Loaded.from(dataset, file).rows()).containsEntry("1", "{'rank':2}");
+        }
+        assertThat(Columns.of(dataset).respell(List.of("id", "score", "old", "event"), Columns::untyped))
+                .as("beside a column of ids")
+                .contains("score");
     }
 
     private Loaded load(byte[] content) throws IOException {
