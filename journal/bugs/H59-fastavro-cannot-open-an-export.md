@@ -10,4 +10,4 @@
 
 **Cost.** None. No release wrote the binary form.
 
-**Test.** `BackupIT.aRestoredVersionKeepsItsEventTimesAndRefusesAnOlderPush`.
+**Test.** `BackupIT.aRestoredVersionKeepsItsEventTimesAndRefusesAnOlderPush`, which fails at the check for UTF-8 with the fix undone.

@@ -13,6 +13,6 @@ deleting the dataset is the way on from there.
 
 **Cost.** None.
 
-**Test.** `BackupIT.aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored`.
+**Test.** `BackupIT.aBackupThatIsCutShortLeavesNothingBehindAndOneThatIsPipedIsRestored`, whose last push fails with the fix undone.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

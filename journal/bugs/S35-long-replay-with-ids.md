@@ -19,6 +19,6 @@ for minutes: an id is remembered for no longer.
 
 **Cost.** Such a start waits 11 minutes, also where the dataset's ids came from another topic.
 
-**Test.** `IngestPositionIT.aReplayFromBeforeTheIdsThatAreRememberedWaitsUntilAllAreForgotten`.
+**Test.** `IngestPositionIT.aReplayFromBeforeTheIdsThatAreRememberedWaitsUntilAllAreForgotten`, which fails with the wait taken out.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

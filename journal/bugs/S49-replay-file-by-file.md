@@ -10,4 +10,6 @@
 
 **Cost.** Each other `write` with ids first reads what the log keeps of one partition.
 
-**Test.** `IdReplayIT`. Its script was not run again.
+**Test.** `IdReplayIT`, whose case "the first of several files" fails with the fix undone. Its script was not run again.
+
+[S53](S53-replay-past-its-first-row.md) has since had files that only add looked up too.

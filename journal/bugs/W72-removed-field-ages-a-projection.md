@@ -8,6 +8,6 @@
 
 **Fix.** Each goes by the newest that has it. That costs nothing.
 
-**Test.** `ViewTest.theFieldsBesideARemovedOneKeepTheirNewestTypes`.
+**Test.** `ViewTest.theFieldsBesideARemovedOneKeepTheirNewestTypes`. With the fix undone it was only refused, for another reason, so it now also asks for two fields that one schema has. That reads null without the fix.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

@@ -8,6 +8,6 @@
 
 **Fix.** The checks climb through `name=value` folders. That costs nothing.
 
-**Test.** `UnfinishedFolderTest.partsOfPartitionsAreCheckedAsTheirJobsFolderIs`.
+**Test.** `UnfinishedFolderTest.partsOfPartitionsAreCheckedAsTheirJobsFolderIs`, which fails with the fix undone.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.

@@ -12,4 +12,4 @@
 
 **Cost.** Nothing.
 
-**Test.** `BackupIT.aRestoredStreamStillGuardsAgainstAShortPush`.
+**Test.** `BackupIT.aRestoredStreamStillGuardsAgainstAShortPush`, which fails at the export with the fix undone.

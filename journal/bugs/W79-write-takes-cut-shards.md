@@ -13,3 +13,5 @@
 **Cost.** A folder whose numbers have a hole, or start late, now needs `--confirm`.
 
 **Test.** `UsageTest.writeRefusesPartsThatAreCutShortOrMissingBeforeItConnects`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run without its control.

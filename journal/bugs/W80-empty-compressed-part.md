@@ -9,3 +9,5 @@
 **Fix.** There is one list, in any letter case. That costs nothing.
 
 **Test.** `UnfinishedFolderTest.refusesAnEmptyFileOfAFormatWithAHeader`, whose three new names failed before.
+
+**Rerun.** Its script no longer shows it, in one run without its control.

@@ -9,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,11 +27,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch's number alone names no rows, since a repair of the checkpoint gives it to others. Its plan does: a hash of
  * the query's id and of the offsets that Spark wrote down for it.
+ *
+ * <p>One more note, ids-UNTIL, is the {@link ReplayWatch}'s, and belongs to no batch.
  */
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
     private static final Pattern NOTE =
             Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18}))");
+
+    private static final String WATCH = "ids-";
 
     /** One batch's notes. */
     private static final class Noted {
@@ -83,6 +88,38 @@ final class BatchNotes {
     /** Whether nothing has been tried since the query began, or since a repair took its checkpoint back. */
     boolean startsAnew() throws IOException {
         return !own.wrote() && list().headMap(batch).isEmpty();
+    }
+
+    /** Whether some of the batch's rows may have been sent. */
+    boolean tried() {
+        return own.wrote();
+    }
+
+    /** 0 if there is no such note. A crash can leave two, and the later errs on the safe side. */
+    long watchUntilMs() throws IOException {
+        return watchNotes().stream()
+                .mapToLong(note -> Long.parseLong(note.getName().substring(WATCH.length())))
+                .max()
+                .orElse(0);
+    }
+
+    void watchUntil(long timeMs) throws IOException {
+        String name = WATCH + timeMs;
+        if (timeMs > 0) {
+            files.create(new Path(folder, name)).close();
+        }
+        for (Path note : watchNotes()) {
+            if (!note.getName().equals(name)) {
+                files.delete(note, false);
+            }
+        }
+    }
+
+    private List<Path> watchNotes() throws IOException {
+        return Arrays.stream(files.listStatus(folder))
+                .map(FileStatus::getPath)
+                .filter(path -> path.getName().matches(WATCH + "[0-9]+"))
+                .toList();
     }
 
     /** Null if a release before 0.3.0 began the batch. */

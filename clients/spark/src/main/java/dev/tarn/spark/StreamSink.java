@@ -14,8 +14,8 @@ import dev.tarn.push.write.WriteRules;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,18 +113,13 @@ final class StreamSink implements Sink {
         KeyPlacement placement = KeyPlacement.of(rows.dataset().getSpec());
         JavaRDD<Row> sorted = PartitionShuffle.of(placement.partitions(), entries.getNumPartitions())
                 .sorted(batch.sparkSession(), entries, placement::partition);
-        if (rules.id() != null
-                && rows.dataset().getTakesIds()
-                && notes.startsAnew()
-                && mayUndoRecentRows(sorted, rows)) {
-            LOG.warn(IdReplay.WARNING);
-            sleep(IdReplay.WAIT.toMillis());
+        if (rules.id() != null) {
+            new ReplayWatch(notes, rules.merges(), new BatchReplay(sorted, rows)).hold();
         }
         Map<Integer, byte[]> unfinished = new HashMap<>();
         IntStream.range(0, sorted.getNumPartitions()).forEach(task -> unfinished.put(task, new byte[0]));
         while (!unfinished.isEmpty()) {
-            Attempt attempt = Attempt.startingAt(patiently(
-                    target, client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli()));
+            Attempt attempt = Attempt.startingAt(logTimeMs(rows));
             Attempt forgotten = attempt.forgotten(notes.add(attempt)).orElse(null);
             List<StreamTask.Unfinished> left = Arrays.stream(sorted.mapPartitions(
                                     new StreamTask(target, rows, attempt, forgotten, confirmed, Map.copyOf(unfinished)))
@@ -141,12 +136,41 @@ final class StreamSink implements Sink {
         }
     }
 
-    /** Where the log can't be read, waiting would make additions count twice that may well be repeats. */
-    private boolean mayUndoRecentRows(JavaRDD<Row> sorted, StreamRows rows) {
-        Sent sent = Collections.max(
-                sorted.mapPartitions(new ReplayTask(target, rows)).collect());
-        return (sent == Sent.LONG_AGO || sent == Sent.UNKNOWN || (sent == Sent.UNREADABLE && !rules.merges()))
-                && patiently(target, client -> new IdReplay(client, rows.dataset()).remembersAny());
+    private long logTimeMs(StreamRows rows) {
+        return patiently(
+                target, client -> await(Cut.logTime(client, rows.dataset())).toEpochMilli());
+    }
+
+    private final class BatchReplay implements ReplayWatch.Batch {
+        private final JavaRDD<Row> sorted;
+        private final StreamRows rows;
+
+        BatchReplay(JavaRDD<Row> sorted, StreamRows rows) {
+            this.sorted = sorted;
+            this.rows = rows;
+        }
+
+        @Override
+        public long nowMs() {
+            return logTimeMs(rows);
+        }
+
+        @Override
+        public boolean remembersAny() {
+            return rows.dataset().getTakesIds()
+                    && patiently(target, client -> new IdReplay(client, rows.dataset()).remembersAny());
+        }
+
+        @Override
+        public List<Sent> find(Duration longAgo) {
+            return sorted.mapPartitions(new ReplayTask(target, rows, longAgo)).collect();
+        }
+
+        @Override
+        public void hold(long ms) {
+            LOG.warn(IdReplay.warning(ms / 1000));
+            sleep(ms);
+        }
     }
 
     /** Waits while the cluster is away, as nothing can be written then. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.log.KafkaLogAdmin;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /**
  * Tells from the log whether rows with their own ids were sent before. In a replay that reaches back past the ids'
@@ -44,6 +46,15 @@ public final class IdReplay {
         UNREADABLE,
         LATELY,
         LONG_AGO
+    }
+
+    /** Takes a write with an id, and returns whether it wants more. */
+    public interface Reader {
+        boolean take(byte[] key, String id, boolean adds, long sentMs);
+    }
+
+    private interface Offsets {
+        List<Long> find(LogAdmin log, List<Long> ends);
     }
 
     private final TarnClient client;
@@ -101,28 +112,79 @@ public final class IdReplay {
 
     /** Whether the replicas may remember any id. */
     public boolean remembersAny() {
-        AtomicBoolean found = new AtomicBoolean();
+        return !readRecent((key, id, adds, sentMs) -> false);
+    }
+
+    /**
+     * Whether a key of the changes may have a remembered id from before a time, on a write whose order with them matters.
+     * That of two additions doesn't.
+     */
+    public boolean remembersKeys(List<Change> changes, long beforeMs) {
+        Map<ByteString, Boolean> onlyAdds = new HashMap<>();
+        changes.forEach(change -> onlyAdds.merge(
+                ByteString.copyFrom(change.key()), change.kind() == Change.Kind.ADD, Boolean::logicalAnd));
+        KeyPlacement placement = KeyPlacement.of(dataset.getSpec());
+        return !read(
+                changes.stream()
+                        .mapToInt(change -> placement.partition(change.key()))
+                        .distinct(),
+                (log, ends) -> await(log.offsetsAt(topic, ends, nowMs() - Limits.ID_WINDOW_MS)),
+                (log, ends) -> await(log.offsetsAt(topic, ends, beforeMs)),
+                (key, id, adds, sentMs) -> {
+                    Boolean ours = onlyAdds.get(ByteString.copyFrom(key));
+                    return ours == null || (ours && adds);
+                });
+    }
+
+    /** Gives the ids that the replicas may remember. False if the reader has stopped it, or the log can't tell. */
+    public boolean readRecent(Reader reader) {
+        return read(
+                IntStream.range(0, partitions),
+                (log, ends) -> await(log.offsetsAt(topic, ends, nowMs() - WAIT.toMillis())),
+                (log, ends) -> ends,
+                reader);
+    }
+
+    /** Gives all ids that the log keeps of a partition, if it can. */
+    public void readAll(int partition, Reader reader) {
+        read(
+                IntStream.of(partition),
+                (log, ends) -> await(log.startOffsets(topic, partitions)),
+                (log, ends) -> ends,
+                reader);
+    }
+
+    private boolean read(IntStream which, Offsets from, Offsets to, Reader reader) {
+        AtomicBoolean goesOn = new AtomicBoolean(true);
         try (LogAdmin log = admin()) {
-            List<Long> ends = await(log.endOffsets(topic, partitions));
-            List<Long> firsts = await(log.offsetsAt(topic, ends, nowMs() - WAIT.toMillis()));
-            for (int partition = 0; partition < partitions && !found.get(); partition++) {
+            List<Long> logEnds = await(log.endOffsets(topic, partitions));
+            List<Long> firsts = from.find(log, logEnds);
+            List<Long> ends = to.find(log, logEnds);
+            return which.allMatch(partition -> {
                 StreamScan.read(
                         client, dataset, partition, firsts.get(partition), ends.get(partition), (write, logged) -> {
-                            found.set(!write.getId().isEmpty());
-                            return !found.get();
+                            if (!write.getId().isEmpty() && AppendWindows.admit(write, logged.appendTimeMs())) {
+                                goesOn.set(reader.take(
+                                        write.getKey().toByteArray(),
+                                        write.getId(),
+                                        write.hasAdd(),
+                                        logged.appendTimeMs()));
+                            }
+                            return goesOn.get();
                         });
-            }
-            return found.get();
+                return goesOn.get();
+            });
         } catch (TarnException e) {
             if (Set.of(ErrorCode.FORBIDDEN, ErrorCode.NOT_FOUND, ErrorCode.CONFLICT)
                     .contains(e.code())) {
-                return true;
+                return false;
             }
             throw e;
         }
     }
 
-    private long nowMs() {
+    /** On the log's clock. */
+    public long nowMs() {
         return await(Cut.logTime(client, dataset)).toEpochMilli();
     }
 

@@ -35,7 +35,7 @@ public final class FileWrite {
     /** Returns the number of rows, all saved. A failure says which were. */
     public static long run(TarnClient client, String name, InputFiles files, WriteRules rules, Consumer<String> notes) {
         Dataset dataset = await(client.admin().describe(name));
-        return run(client, dataset, files, rules, new ReplayGuard(new IdReplay(client, dataset), notes));
+        return run(client, dataset, files, rules, new ReplayGuard(new IdReplay(client, dataset), dataset, notes));
     }
 
     static long run(TarnClient client, Dataset dataset, InputFiles files, WriteRules rules, ReplayGuard guard) {

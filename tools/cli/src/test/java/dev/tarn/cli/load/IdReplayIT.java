@@ -59,7 +59,7 @@ class IdReplayIT {
         Path file = Files.writeString(dir.resolve("rows.csv"), "id,city,event\n" + rows);
         Dataset dataset = await(client.admin().describe(NAME));
         List<Duration> waits = new ArrayList<>();
-        ReplayGuard guard = new ReplayGuard(new IdReplay(client, dataset), longAgo, _ -> {}, waits::add);
+        ReplayGuard guard = new ReplayGuard(new IdReplay(client, dataset), dataset, longAgo, _ -> {}, waits::add);
         assertThat(FileWrite.run(client, dataset, InputFiles.find(List.of(file)), RULES, guard))
                 .isEqualTo(2);
         return waits;

@@ -84,7 +84,9 @@ final class Group {
     /** With the leader's epoch, Kafka can tell whether the topic has lost what lay before the position. */
     OffsetAndMetadata offset(OffsetAndMetadata position, Progress progress, @Nullable Intent intent) {
         Note note = new Note(
-                new Origin(ends, partitionsAtFirst, progress.pass(), progress.replay()), progress.caughtUpMs(), intent);
+                new Origin(ends, partitionsAtFirst, progress.pass(), progress.wroteMs(), progress.replay()),
+                progress.caughtUpMs(),
+                intent);
         return new OffsetAndMetadata(position.offset(), position.leaderEpoch(), note.text());
     }
 

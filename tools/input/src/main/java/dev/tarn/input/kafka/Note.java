@@ -24,7 +24,8 @@ record Note(
     private static final String ID = "([0-9a-z]{1,13})";
     private static final Pattern FORMAT_1 = Pattern.compile("tarn-1 writing to " + NUMBER + " until " + NUMBER);
     private static final Pattern FORMATS_2_AND_3 = Pattern.compile("tarn-(?:2|3 dataset (\\S+) " + ID
-            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: replaying to " + NUMBER + " since " + NUMBER
+            + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: wrote " + NUMBER + ")?(?: replaying to " + NUMBER
+            + " since " + NUMBER
             + ")?) caught up " + NUMBER
             + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
 
@@ -34,12 +35,17 @@ record Note(
     /**
      * @param partitions how many the topic had when the group began
      * @param pass starts the ids of the partition's writes; see {@link Progress#pass}
+     * @param wroteMs when the group last saved a batch with messages of the partition; 0 if never
      * @param replay null if no other group can have fed the dataset what comes next, with the same ids
      */
     record Origin(
-            Ends ends, int partitions, long pass, @Nullable Replay replay) {}
+            Ends ends,
+            int partitions,
+            long pass,
+            long wroteMs,
+            @Nullable Replay replay) {}
 
-    /** The messages below {@code end} were there when the group began or was moved, at {@code sinceMs}. */
+    /** The messages below {@code end} were there when the group began, was moved or came back, at {@code sinceMs}. */
     record Replay(long end, long sinceMs) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
@@ -66,9 +72,10 @@ record Note(
                                 new Ends(parts.group(1), id(parts, 2), parts.group(3)),
                                 (int) number(parts, 4),
                                 id(parts, 5),
-                                parts.group(6) == null ? null : new Replay(number(parts, 6), number(parts, 7))),
-                number(parts, 8),
-                parts.group(9) == null ? null : new Intent(number(parts, 9), number(parts, 10), number(parts, 11)));
+                                parts.group(6) == null ? 0 : number(parts, 6),
+                                parts.group(7) == null ? null : new Replay(number(parts, 7), number(parts, 8))),
+                number(parts, 9),
+                parts.group(10) == null ? null : new Intent(number(parts, 10), number(parts, 11), number(parts, 12)));
     }
 
     /** The latest time at which the feed is known to have run. */
@@ -81,6 +88,7 @@ record Note(
                         ? "tarn-2"
                         : "tarn-3 dataset " + origin.ends.dataset + " " + text(origin.ends.datasetId) + " topic "
                                 + origin.ends.topicId + " of " + origin.partitions + " pass " + text(origin.pass)
+                                + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs)
                                 + (origin.replay == null
                                         ? ""
                                         : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs))

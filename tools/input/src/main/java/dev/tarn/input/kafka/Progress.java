@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import dev.tarn.protocol.Limits;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,6 +27,7 @@ final class Progress {
     private @Nullable End goal;
 
     private long pass;
+    private long wroteMs;
     private Note.@Nullable Replay replay;
     private OffsetAndMetadata read;
     private OffsetAndMetadata saved;
@@ -38,6 +40,20 @@ final class Progress {
         caughtUpMs = note.caughtUpMs();
         pass = note.origin() != null ? note.origin().pass() : note.intent() != null ? NO_PASS : newPass();
         replay = note.origin() == null ? null : note.origin().replay();
+        wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
+    }
+
+    /** Whether the group's own ids are forgotten, and another group has had the time to send some that are. */
+    boolean wasAway(long nowMs) {
+        return nowMs - Math.max(wroteMs, replay == null ? 0 : replay.sinceMs()) >= Limits.ID_WINDOW_MS;
+    }
+
+    void wrote(long nowMs) {
+        wroteMs = nowMs;
+    }
+
+    long wroteMs() {
+        return wroteMs;
     }
 
     void startReplay(long end, long nowMs) {

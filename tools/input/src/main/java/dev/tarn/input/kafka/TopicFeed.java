@@ -2,6 +2,7 @@ package dev.tarn.input.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
@@ -23,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -70,6 +73,12 @@ final class TopicFeed {
 
         /** Tells which of these changes counted between two times that have passed. */
         Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs);
+
+        /** Whether the log shows an id that is still remembered. False without the read right. */
+        boolean hasRecentIds();
+
+        /** See {@link dev.tarn.push.write.IdReplay#remembersKeys}. */
+        boolean remembersKeys(List<Change> changes, long beforeMs);
 
         /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
         void checkHole(TopicPartition source, long ageMs);
@@ -166,7 +175,7 @@ final class TopicFeed {
             }
         });
         mustReach.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue());
-        if (mustReach.isEmpty() && hold.holds(nowMs)) {
+        if (mustReach.isEmpty() && hold.holds(nowMs, this::remembersKeys)) {
             consumer.pause(assigned.keySet());
             finish();
         } else if (mustReach.isEmpty()) {
@@ -224,7 +233,7 @@ final class TopicFeed {
         Progress progress = progress(source);
         Note.Replay replay = progress.replay();
         if (replay != null) {
-            hold.add(message, replay);
+            hold.add(message, changes, replay);
         }
         inBatch.add(source);
         progress.countMessage();
@@ -261,9 +270,12 @@ final class TopicFeed {
     private void readNotes(Set<TopicPartition> partitions) {
         Map<TopicPartition, Long> ends = settings.mayReplay ? consumer.endOffsets(partitions) : Map.of();
         long nowMs = sink.nowMs();
+        Supplier<Boolean> othersFeed = Suppliers.memoize(() -> askLog(sink::hasRecentIds));
         group.starts(partitions).forEach((source, start) -> {
             Progress progress = new Progress(start);
-            if (start.note().equals(Note.NONE) && ends.containsKey(source)) {
+            boolean cameBack =
+                    start.note().origin() != null && start.note().intent() == null && progress.wasAway(nowMs);
+            if (ends.containsKey(source) && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
                 progress.startReplay(ends.get(source), nowMs);
             }
             assigned.put(source, progress);
@@ -292,6 +304,7 @@ final class TopicFeed {
         if (!idle && !saveBatch()) {
             return;
         }
+        inBatch.forEach(source -> progress(source).wrote(sink.nowMs()));
         assigned.forEach((source, progress) -> {
             // Also past aborted messages alone, since other members may wait for the group to reach the end.
             boolean moved = position(source) != progress.saved().offset();
@@ -313,7 +326,7 @@ final class TopicFeed {
             long untilMs = Math.max(sink.nowMs(), clearFromMs) + WINDOW_MS;
             long earlierUntilMs = sentUntilMs;
             firstSentMs = Math.min(firstSentMs, fromMs);
-            if (hold.holds(sink.nowMs()) || !group.commit(intent(untilMs))) {
+            if (hold.holds(sink.nowMs(), this::remembersKeys) || !group.commit(intent(untilMs))) {
                 return false;
             }
             saved.clear();
@@ -362,6 +375,22 @@ final class TopicFeed {
     private Predicate<Change> counted(Queue<List<Change>> requests, long untilMs) {
         List<Change> all = requests.stream().flatMap(List::stream).toList();
         return all.isEmpty() ? change -> false : sink.counted(all, firstSentMs, untilMs);
+    }
+
+    private boolean remembersKeys(List<Change> changes, long beforeMs) {
+        return askLog(() -> sink.remembersKeys(changes, beforeMs));
+    }
+
+    /** While the log is away, the answer is the one that makes the feed wait. */
+    private static boolean askLog(BooleanSupplier question) {
+        try {
+            return question.getAsBoolean();
+        } catch (TarnException e) {
+            if (!PASSING.contains(e.code())) {
+                throw e;
+            }
+            return true;
+        }
     }
 
     private void forgetBatch() {

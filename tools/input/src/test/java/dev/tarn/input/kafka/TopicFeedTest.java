@@ -1,5 +1,6 @@
 package dev.tarn.input.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -151,6 +153,71 @@ class TopicFeedTest {
         world.run();
         assertThat(minutes.getFirst()).as("recent messages are repeats").isZero();
         assertThat(minutes.stream().skip(1)).isNotEmpty().allMatch(minute -> minute >= 10);
+    }
+
+    @Test
+    void oldMessagesThatCanUndoNothingDoNotOutwaitTheFeedsOwnIds() {
+        World world = new Events() {
+            @Override
+            public boolean remembersKeys(List<Change> changes, long beforeMs) {
+                return false;
+            }
+
+            @Override
+            void mayCrash() {}
+        };
+        world.mayReplay = true;
+        world.nowMs += 6 * 60_000;
+        world.run();
+        assertThat(world.nowMs - world.producedMs).isLessThan(8 * 60_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, false", "10, true"})
+    void aGroupThatComesBackWaitsOnlyIfItsOwnIdsAreForgotten(int minutesAway, boolean waits) {
+        World world = new Events() {
+            @Override
+            void mayCrash() {}
+        };
+        long backMs = comeBack(world, minutesAway);
+        assertThat(world.nowMs() - backMs >= 10 * 60_000).as("it waited").isEqualTo(waits);
+        assertThat(world.commits)
+                .allSatisfy((source, commit) -> assertThat(requireNonNull(
+                                        Note.parse(source, commit.metadata()).origin())
+                                .wroteMs())
+                        .isBetween(backMs, world.nowMs()));
+    }
+
+    @Test
+    @KnownBug(value = "S54", failsWith = "the minutes that it waited")
+    void aGroupThatComesBackInTimeWaitsOnceItFallsBehindAnother() {
+        List<Long> minutes = new ArrayList<>();
+        World world = new Events() {
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                minutes.add((nowMs - producedMs) / 60_000);
+                nowMs += minutes.size() == 1 ? 2 * 60_000 : 0;
+            }
+
+            @Override
+            void mayCrash() {}
+        };
+        comeBack(world, 9);
+        assertThat(minutes.get(1) - minutes.get(0))
+                .as("the minutes that it waited")
+                .isGreaterThanOrEqualTo(10);
+    }
+
+    /** The group has saved one message of each partition, and another group the rest. Returns when it starts again. */
+    private static long comeBack(World world, int minutesAway) {
+        Note.Origin origin = new Note.Origin(new Note.Ends("d", 1, "id"), PARTITIONS.size(), 7, world.nowMs(), null);
+        PARTITIONS.forEach(source ->
+                world.commits.put(source, new OffsetAndMetadata(1, new Note(origin, 0, null).text())));
+        world.mayReplay = true;
+        world.nowMs += minutesAway * 60_000L;
+        long backMs = world.nowMs();
+        world.run();
+        return backMs;
     }
 
     @Test
@@ -435,6 +502,16 @@ class TopicFeedTest {
         @Override
         public Predicate<Change> counted(List<Change> changes, long fromMs, long untilMs) {
             return change -> false;
+        }
+
+        @Override
+        public boolean hasRecentIds() {
+            return true;
+        }
+
+        @Override
+        public boolean remembersKeys(List<Change> changes, long beforeMs) {
+            return true;
         }
 
         @Override
