@@ -124,7 +124,7 @@ final class Shards {
         String hole = "%s* has %d of %d shards: number %d is missing"
                 .formatted(folder.resolve(series.prefix), numbers.size(), expected, missing);
         String advice = series.total == 0 && Files.exists(folder.resolve(JobMarkers.SUCCESS))
-                ? ". Spark writes no file for an empty part. If that is why, name the files, as in part-*, or add --confirm"
+                ? ". Spark writes no file for an empty part. If that is why, add --confirm, or in a push name the files, as in part-*"
                 : ". To load without it, add --confirm";
         throw new TarnException(ErrorCode.INVALID, hole + advice);
     }
