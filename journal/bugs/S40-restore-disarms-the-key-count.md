@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `BackupIT.aRestoredStreamStillGuardsAgainstAShortPush`.
+**Test.** `BackupIT.aRestoredStreamStillGuardsAgainstAShortPush`, which fails at the short push with the fix undone.
 
 **Rerun.** Its script no longer shows it, in one run without its variants.
