@@ -71,3 +71,9 @@ No run has shown a lost write, a wrong value, a mixed batch or a session going b
 - Two cores of a machine at load 150 are not a two-core machine. The traffic itself fell to a sixth of its rate, sent
   its arrears of 1,800 reads in one second, and had half of them shed. The traffic stays open-loop all the same.
 - A push from a slow clock after one from a fast clock looked sure to be refused. The fold already guards against it.
+
+## A scenario that failed by chance
+
+`clock-steps` once ended as `INCOMPLETE`, "need faketime", on a machine that had it. Each node that is killed under libfaketime leaves a
+semaphore that is named by its process id, and the `faketime` command fails if it later gets that id. There were 156 of them, among 32,768 ids.
+A planted one gave the same failure. The command's shell now first removes what bears its own id. The scenario's faults and limits are unchanged.

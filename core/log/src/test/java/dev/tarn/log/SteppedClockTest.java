@@ -48,13 +48,14 @@ class SteppedClockTest {
         assertThat(output(application)).contains("Still connecting");
     }
 
-    private static String faketimeLibrary() {
-        try {
-            return output(new ProcessBuilder("faketime", "-f", "+0", "printenv", "LD_PRELOAD"))
-                    .strip();
-        } catch (IOException missing) {
+    private static String faketimeLibrary() throws IOException {
+        if (output(new ProcessBuilder("sh", "-c", "command -v faketime")).isBlank()) {
             return abort("Skipped, since faketime isn't installed");
         }
+        // It fails on a semaphore that a killed process of the same id has left.
+        return output(new ProcessBuilder(
+                        "sh", "-c", "rm -f /dev/shm/*faketime_s[eh]m_$$; exec faketime -f +0 printenv LD_PRELOAD"))
+                .strip();
     }
 
     private static String output(ProcessBuilder command) throws IOException {

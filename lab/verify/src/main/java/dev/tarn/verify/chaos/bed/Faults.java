@@ -175,7 +175,9 @@ public final class Faults {
     /** Sets a region's wall clocks from its next start on. Returns whether the machine can do it. */
     public boolean skewClocks(String region, int seconds) {
         List<LocalNode> nodes = bed.nodes(region);
-        Optional<String> library = Tools.tryRun("faketime", "-f", "+0", "printenv", "LD_PRELOAD");
+        // A killed node leaves faketime's semaphore behind, and faketime fails if it is given that process id again.
+        Optional<String> library =
+                Tools.tryRun("sh", "-c", "rm -f /dev/shm/*faketime_s[eh]m_$$; exec faketime -f +0 printenv LD_PRELOAD");
         if (library.isEmpty()) {
             cannotDo.accept("Clocks that are apart need faketime");
             return false;
