@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
+import dev.tarn.known.KnownBug;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskWriter;
@@ -49,6 +50,35 @@ class CanaryTest {
                 ReadResult<byte[]> other = read(world, client, new Session());
                 assertThat(other.version()).isEqualTo(served);
                 assertThat(other.lagMs()).isLessThan(5_000);
+            }
+            world.network.deafToControlState.clear();
+        });
+    }
+
+    @Test
+    @KnownBug(value = "W94", failsWith = "the lag of an answer without its region's canary")
+    void aReadThatFailsOverOutOfTheCanarysRegionCountsItInItsLag() {
+        Schedules.check(1, 1, _ -> Shape.PLAIN, simulation -> {
+            World world = simulation.world;
+            simulation.push("east");
+            SimClient west = world.newClient("reader", "west");
+            SimClient unaware = world.newClient("unaware", "east");
+            read(world, unaware, new Session());
+            world.network.deafToControlState.add("east-unaware");
+
+            long canary =
+                    await(world, west.admin().tryPush(Rows.DATASET, hold(world, west), "east", Duration.ofSeconds(30)));
+            simulation.faults.cut(
+                    "east's reader from all but west",
+                    (from, to) ->
+                            from.name().equals("east-unaware") && !to.region().equals("west"),
+                    Faults.UNTIL_HEALED);
+            simulation.runFor(8_000);
+            ReadResult<byte[]> answer = read(world, unaware, new Session());
+            if (answer.version() < canary) {
+                assertThat(answer.lagMs())
+                        .as("the lag of an answer without its region's canary")
+                        .isGreaterThanOrEqualTo(8_000);
             }
             world.network.deafToControlState.clear();
         });
