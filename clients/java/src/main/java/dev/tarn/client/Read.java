@@ -177,7 +177,7 @@ final class Read implements Runnable, ReadLimit.Applicant {
     private void onEnd(VersionRead origin, Part part, GetReply reply, @Nullable TarnException failure, long nowMs) {
         try {
             if (failure == null) {
-                get.onReply(origin, part, reply, nowMs);
+                get.onReply(origin, part, reply.seenFrom(reader.router.region), nowMs);
             } else {
                 get.onFailure(origin, part, failure, nowMs);
             }

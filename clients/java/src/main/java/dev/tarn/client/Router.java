@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Router {
     private static final Comparator<Replica> BEST_FIRST = Comparator.comparingInt(Replica::bestRank);
 
-    private final String region;
+    final String region;
+
     private final long seed;
     private final Loop loop;
     private final Peers peers;

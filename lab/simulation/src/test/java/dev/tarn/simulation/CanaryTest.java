@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.client.ReadOptions;
 import dev.tarn.client.ReadResult;
 import dev.tarn.client.Session;
-import dev.tarn.known.KnownBug;
+import dev.tarn.protocol.get.GetReply;
+import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.TaskWriter;
@@ -56,7 +57,6 @@ class CanaryTest {
     }
 
     @Test
-    @KnownBug(value = "W94", failsWith = "the lag of an answer without its region's canary")
     void aReadThatFailsOverOutOfTheCanarysRegionCountsItInItsLag() {
         Schedules.check(1, 1, _ -> Shape.PLAIN, simulation -> {
             World world = simulation.world;
@@ -82,6 +82,59 @@ class CanaryTest {
             }
             world.network.deafToControlState.clear();
         });
+    }
+
+    @Test
+    void abroadOnlyTheCanarysOwnRegionGetsItOrLagsBehindIt() {
+        Schedules.check(1, 1, _ -> Shape.PLAIN, simulation -> {
+            World world = simulation.world;
+            long served = simulation.push("east").version();
+            SimClient admin = world.newClient("admin", "west");
+            SimClient east = world.newClient("unaware", "east");
+            SimClient north = world.newClient("unaware", "north");
+            for (SimClient client : List.of(east, north)) {
+                read(world, client, new Session());
+            }
+            world.network.deafToControlState.addAll(List.of("east-unaware", "north-unaware"));
+
+            long pushId = hold(world, admin);
+            long canary = await(world, admin.admin().tryPush(Rows.DATASET, pushId, "east", Duration.ofSeconds(30)));
+            simulation.faults.cut(
+                    "the readers from all but west",
+                    (from, to) -> from.name().endsWith("-unaware") && !to.region().equals("west"),
+                    Faults.UNTIL_HEALED);
+            simulation.runFor(8_000);
+            ReadResult<byte[]> tried = read(world, east, new Session());
+            ReadResult<byte[]> other = read(world, north, new Session());
+            assertThat(List.of(tried.version(), other.version())).containsExactly(canary, served);
+            assertThat(List.of(tried.lagMs(), other.lagMs())).allMatch(lagMs -> lagMs < 5_000);
+
+            // Release 0.2.0 reads only this figure, wherever it is.
+            assertThat(askWestFromAbroad(world, served).lagMs()).isGreaterThanOrEqualTo(8_000);
+            await(world, admin.admin().releasePush(Rows.DATASET, pushId));
+            simulation.runFor(3_000);
+            GetReply released = askWestFromAbroad(world, served);
+            assertThat(released.currentVersion()).isEqualTo(canary);
+            assertThat(released.seenFrom("east").lagMs()).isGreaterThanOrEqualTo(8_000);
+            assertThat(released.seenFrom("north").lagMs()).isLessThan(8_000);
+            world.network.deafToControlState.clear();
+        });
+    }
+
+    private static GetReply askWestFromAbroad(World world, long version) {
+        GetRequest request = new GetRequest(
+                world.truth.dataset().getId(),
+                version,
+                new byte[][] {KEYS.getFirst()},
+                new long[1],
+                0,
+                null,
+                false,
+                GetRequest.NO_TIMEOUT,
+                0,
+                true,
+                GetRequest.NONE_HELD);
+        return await(world, world.servers("west").getFirst().get(request));
     }
 
     private static long hold(World world, SimClient client) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param body holds each value that was FOUND, at its start and with its length
  * @param positions the position that a replica needs to show this answer or a later one; 0 if the base gave it
  * @param pool where the body came from
+ * @param trial set if the answer depends on where the caller is. Use {@link #seenFrom} then
  */
 public record GetReply(
         long currentVersion,
@@ -23,10 +24,19 @@ public record GetReply(
         int[] starts,
         int[] lengths,
         long[] positions,
-        ArrayPool pool) {
+        ArrayPool pool,
+        @Nullable Trial trial) {
 
     /** Reported when a server has no bound on its lag. */
     public static final long UNKNOWN_LAG_MS = Integer.MAX_VALUE;
+
+    /**
+     * A canary has replaced the version that was read in a region other than the server's, and the caller may be there.
+     * The reply's own lag counts it, since release 0.2.0 reads no other.
+     *
+     * @param lagElsewhereMs the lag for callers of all other regions
+     */
+    public record Trial(String region, long version, long lagElsewhereMs) {}
 
     public enum Outcome {
         FOUND,
@@ -54,7 +64,18 @@ public record GetReply(
                 System.arraycopy(values[key], 0, body, at, lengths[key]);
             }
         }
-        return new GetReply(currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE);
+        return new GetReply(currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE, null);
+    }
+
+    /** The same answer, with the current version and the lag that hold for a caller in this region. */
+    public GetReply seenFrom(String region) {
+        if (trial == null) {
+            return this;
+        }
+        boolean tries = trial.region().equals(region);
+        long current = tries ? Math.max(currentVersion, trial.version()) : currentVersion;
+        long lag = tries ? lagMs : trial.lagElsewhereMs();
+        return new GetReply(current, lag, streamLagMs, outcomes, body, starts, lengths, positions, pool, null);
     }
 
     /** A copy of each value that was FOUND, and null for the other keys. */

@@ -6,18 +6,20 @@ import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import io.netty.buffer.ByteBuf;
 import java.nio.BufferUnderflowException;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The wire form of a {@link GetReply}, big-endian:
  *
  * <pre>
- * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4]
+ * reply  = currentVersion:8 lagMs:4 count:4 entryBytes:4 entry* answer* [streamLagMs:4 [trial]]
  * answer = head:4 [position:8] value           head is length * 16, plus 8 if a position follows, plus the outcome
+ * trial  = version:8 lagElsewhereMs:4 length:4 region
  * </pre>
  *
  * The entries are as a server stores them. An answer whose outcome is 5 or 6 has no value, and stands for the next
  * entry: one of a base, or of a stream store. Its length is the entry's. Outcome 7 stands for the value that the caller holds.
- * Release 0.1.0 neither sends nor reads anything after the answers.
+ * Release 0.1.0 neither sends nor reads anything after the answers, nor 0.2.0 a {@link GetReply.Trial}.
  */
 public final class ReplyCodec {
     public static final int HEADER_BYTES = 20;
@@ -41,6 +43,13 @@ public final class ReplyCodec {
 
     public static void writeTrailer(ByteBuf out, long streamLagMs) {
         out.writeInt((int) Math.min(streamLagMs, GetReply.UNKNOWN_LAG_MS));
+    }
+
+    /** After the trailer. */
+    public static void writeTrial(ByteBuf out, GetReply.Trial trial) {
+        byte[] region = trial.region().getBytes(StandardCharsets.UTF_8);
+        out.writeLong(trial.version()).writeInt((int) Math.min(trial.lagElsewhereMs(), GetReply.UNKNOWN_LAG_MS));
+        out.writeInt(region.length).writeBytes(region);
     }
 
     /** The answer that stands for the next entry, whose header has the given size. */

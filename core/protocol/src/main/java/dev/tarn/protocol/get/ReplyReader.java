@@ -12,6 +12,7 @@ import dev.tarn.protocol.batch.Crc;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Finds the values in the body of one reply, and leaves them there. {@link ReplyCodec} has the format. */
@@ -66,7 +67,16 @@ final class ReplyReader {
             }
         }
         int streamLagMs = in.hasRemaining() ? in.getInt() : lagMs;
-        return new GetReply(currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool);
+        GetReply.Trial trial = in.hasRemaining() ? readTrial() : null;
+        return new GetReply(currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool, trial);
+    }
+
+    private GetReply.Trial readTrial() {
+        long version = in.getLong();
+        int lagElsewhereMs = in.getInt();
+        int length = in.getInt();
+        String region = StandardCharsets.UTF_8.decode(in.slice(in.position(), length)).toString();
+        return new GetReply.Trial(region, version, lagElsewhereMs);
     }
 
     /** An entry's checksum was made before it was stored, so it covers the whole way. */

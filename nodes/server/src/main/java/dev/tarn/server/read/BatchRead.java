@@ -7,6 +7,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyHash;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.protocol.get.GetRequest;
 import dev.tarn.protocol.get.GetService.Exchange;
@@ -17,6 +18,7 @@ import dev.tarn.records.UpdateCodec;
 import dev.tarn.server.read.PartitionReads.Held;
 import dev.tarn.server.replica.Catalog;
 import dev.tarn.server.replica.DatasetView;
+import dev.tarn.server.replica.DatasetView.CanaryAbroad;
 import dev.tarn.store.EntryCopier;
 import dev.tarn.store.LookupBatch;
 import dev.tarn.store.Source;
@@ -205,11 +207,17 @@ final class BatchRead {
             int storedBytes = asStored ? copyEntries(out, valueBytes) : 0;
             writeAnswers(out, view, storedBytes);
             ReplyCodec.writeTrailer(out, first == end ? lagMs(nowMs) : Math.max(0, nowMs + 1 - streamFreshAsOfMs));
+            long lagMs = lagMs(nowMs);
+            CanaryAbroad canary = callersPossibleCanary();
+            if (canary != null) {
+                ReplyCodec.writeTrial(out, new GetReply.Trial(canary.region(), canary.version(), lagMs));
+                lagMs = Math.max(lagMs, nowMs + 1 - canary.untriedAsOfMs());
+            }
             replyBytes = out.writerIndex() - start;
             ReplyCodec.writeHeader(
                     out.writerIndex(start),
                     source().currentVersionFor(request.version(), request.abroad()),
-                    lagMs(nowMs),
+                    lagMs,
                     request.count(),
                     storedBytes);
             return out.writerIndex(start + replyBytes);
@@ -217,6 +225,13 @@ final class BatchRead {
             out.release();
             throw e;
         }
+    }
+
+    /** A request doesn't say from which other region it comes. One of release 0.1.0 is due no canary anywhere. */
+    private @Nullable CanaryAbroad callersPossibleCanary() {
+        return first < end && request.abroad() && request.unpacks()
+                ? source().canaryAbroadAfter(request.version())
+                : null;
     }
 
     private int copyEntries(ByteBuf out, int room) {

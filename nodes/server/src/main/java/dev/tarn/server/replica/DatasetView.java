@@ -21,6 +21,15 @@ public final class DatasetView {
     private final @Nullable Replica[] replicas;
     /** By version, and shared with later views. Only the current version's advances. */
     private final Map<Long, Freshness> knownCurrent = new HashMap<>();
+    /** By the version that it replaced. It outlasts the trial, for as long as that version is kept. */
+    private final Map<Long, CanaryAbroad> canariesAbroad = new HashMap<>();
+
+    /**
+     * A canary of another region than this server's.
+     *
+     * @param untriedAsOfMs the last time at which it was known not to have begun, or {@link Freshness#NEVER}
+     */
+    public record CanaryAbroad(String region, long version, long untriedAsOfMs) {}
 
     DatasetView(Dataset dataset, Collection<Replica> held, @Nullable DatasetView previous) {
         this.dataset = dataset;
@@ -41,6 +50,22 @@ public final class DatasetView {
             }
             knownCurrent.put(version.getNumber(), known);
         }
+        if (previous != null) {
+            canariesAbroad.putAll(previous.canariesAbroad);
+            canariesAbroad.keySet().retainAll(knownCurrent.keySet());
+        }
+        if (dataset.getCanary().getNumber() > currentVersion && !canariesAbroad.containsKey(currentVersion)) {
+            noteCanaryAbroad(dataset.getCanary());
+        }
+    }
+
+    private void noteCanaryAbroad(Version canary) {
+        long asOfMs = controlFreshAsOfMs(currentVersion);
+        canariesAbroad.put(currentVersion, new CanaryAbroad(canary.getCanaryRegion(), canary.getNumber(), asOfMs));
+        // Reads may still hold an earlier view, which lacks the canary, and so must get no fresher.
+        Freshness unshared = new Freshness();
+        unshared.advanceTo(asOfMs);
+        knownCurrent.put(currentVersion, unshared);
     }
 
     public Dataset dataset() {
@@ -77,6 +102,11 @@ public final class DatasetView {
             return canary;
         }
         return abroad ? canary - 1 : currentVersion;
+    }
+
+    /** The canary that has replaced this version in another region, if any. */
+    public @Nullable CanaryAbroad canaryAbroadAfter(long version) {
+        return canariesAbroad.get(version);
     }
 
     /** Whether streamed writes have a time to live. */
