@@ -5,6 +5,7 @@ import dev.tarn.client.RecordDataset;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
+import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.feed.Holder;
 import dev.tarn.server.feed.MemoryKeeper;
 import dev.tarn.server.feed.ServerDisk;
@@ -12,10 +13,12 @@ import dev.tarn.server.read.ReadService;
 import dev.tarn.server.work.Resources;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link EmbeddedReader} without threads or sockets of its own, so that a simulation can run it. Nothing blocks. */
+/** An {@link EmbeddedReader} without threads or sockets of its own, so that a simulation can run it. Only a scan blocks. */
 public final class EmbeddedCore {
     final Follower follower;
 
@@ -72,6 +75,31 @@ public final class EmbeddedCore {
 
     public void listen(ChangeListener listener) {
         follower.watch(activity -> new ChangeFeed(follower, listener, activity, mayBlock));
+    }
+
+    /** As {@link EmbeddedReader#scan}. It waits for each partition through {@code await}. */
+    public long scan(Consumer<Row> action, Function<CompletableFuture<RowCursor>, RowCursor> await) {
+        Serving serving = follower.serving();
+        if (serving == null) {
+            throw follower.notServing();
+        }
+        for (int partition : serving.partitions()) {
+            try (RowCursor rows = await.apply(follower.snapshot(serving, partition))) {
+                for (Row row = next(rows, serving); row != null; row = next(rows, serving)) {
+                    action.accept(row);
+                }
+            }
+        }
+        return serving.version();
+    }
+
+    private static @Nullable Row next(RowCursor rows, Serving serving) {
+        try {
+            RowCursor.Row row = rows.next();
+            return row == null ? null : new Row(serving.view().dataset(), row.key(), rows.value(row));
+        } catch (RowCursor.Oversized row) {
+            return Row.tooLarge(serving.view().dataset(), row.key());
+        }
     }
 
     public EmbeddedStatus status() {

@@ -14,7 +14,6 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.runtime.Transport;
 import dev.tarn.server.Threads;
-import dev.tarn.server.delta.RowCursor;
 import dev.tarn.server.work.Resources;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -37,7 +36,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -202,30 +200,11 @@ public final class EmbeddedReader implements AutoCloseable {
 
     /**
      * Gives each row that the reader holds to the action, in no order, and returns their version. Each partition is read
-     * as it was at one moment. Throws UNAVAILABLE if the reader is not ready, or the version is retired meanwhile.
+     * as it was at one moment. Throws UNAVAILABLE if the reader is not ready, a partition is being fetched again, or the
+     * version is retired meanwhile.
      */
     public long scan(Consumer<Row> action) {
-        Serving serving = core.follower.serving();
-        if (serving == null) {
-            throw core.follower.notServing();
-        }
-        for (int partition : serving.partitions()) {
-            try (RowCursor rows = await(core.follower.snapshot(serving, partition))) {
-                for (Row row = next(rows, serving); row != null; row = next(rows, serving)) {
-                    action.accept(row);
-                }
-            }
-        }
-        return serving.version();
-    }
-
-    private static @Nullable Row next(RowCursor rows, Serving serving) {
-        try {
-            RowCursor.Row row = rows.next();
-            return row == null ? null : new Row(serving.view().dataset(), row.key(), rows.value(row));
-        } catch (RowCursor.Oversized row) {
-            return Row.tooLarge(serving.view().dataset(), row.key());
-        }
+        return core.scan(action, TarnClient::await);
     }
 
     /**

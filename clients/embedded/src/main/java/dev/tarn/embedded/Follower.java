@@ -275,7 +275,8 @@ final class Follower {
                 .thenComposeAsync(
                         _ -> replicas == null
                                 ? CompletableFuture.failedFuture(notServing())
-                                : replicas.snapshot(id, of.version()),
+                                : replicas.snapshot(
+                                        id, of.version(), of.announced().get(partition)),
                         resources.loop()));
     }
 

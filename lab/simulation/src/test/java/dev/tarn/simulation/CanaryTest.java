@@ -101,7 +101,8 @@ class CanaryTest {
             long canary = await(world, admin.admin().tryPush(Rows.DATASET, pushId, "east", Duration.ofSeconds(30)));
             simulation.faults.cut(
                     "the readers from all but west",
-                    (from, to) -> from.name().endsWith("-unaware") && !to.region().equals("west"),
+                    (from, to) ->
+                            from.name().endsWith("-unaware") && !to.region().equals("west"),
                     Faults.UNTIL_HEALED);
             simulation.runFor(8_000);
             ReadResult<byte[]> tried = read(world, east, new Session());

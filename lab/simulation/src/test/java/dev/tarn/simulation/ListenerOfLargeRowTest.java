@@ -1,6 +1,7 @@
 package dev.tarn.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tarn.client.RecordWrite;
 import dev.tarn.embedded.ChangeListener;
@@ -8,6 +9,8 @@ import dev.tarn.embedded.EmbeddedCore;
 import dev.tarn.embedded.EmbeddedOptions;
 import dev.tarn.embedded.Row;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -55,9 +58,16 @@ class ListenerOfLargeRowTest {
             FIELDS.forEach(field -> set(quiet, 1, field, "x".repeat(13 << 20)));
             set(quiet, 2, "a", "small");
             quiet.runFor(3_000);
+            Map<Integer, Row> scanned = new HashMap<>();
+            reader.scan(row -> scanned.put(row.key().asInt(), row), quiet::await);
             quiet.await(reader.close());
 
             assertThat(told).isEqualTo(Map.of(1, "refused", 2, "read"));
+            assertThat(scanned).containsOnlyKeys(1, 2);
+            assertThat(scanned.get(2).valueBytes()).isNotEmpty();
+            assertThatThrownBy(scanned.get(1)::valueBytes)
+                    .isInstanceOfSatisfying(
+                            TarnException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
         });
     }
 

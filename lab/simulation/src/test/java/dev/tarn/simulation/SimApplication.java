@@ -119,6 +119,10 @@ final class SimApplication extends SimNode {
         return life().reader().raw();
     }
 
+    EmbeddedCore reader() {
+        return life().reader();
+    }
+
     EmbeddedStatus status() {
         return life().reader().status();
     }

@@ -64,7 +64,8 @@ public record GetReply(
                 System.arraycopy(values[key], 0, body, at, lengths[key]);
             }
         }
-        return new GetReply(currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE, null);
+        return new GetReply(
+                currentVersion, lagMs, lagMs, outcomes, body, starts, lengths, positions, ArrayPool.NONE, null);
     }
 
     /** The same answer, with the current version and the lag that hold for a caller in this region. */

@@ -68,14 +68,16 @@ final class ReplyReader {
         }
         int streamLagMs = in.hasRemaining() ? in.getInt() : lagMs;
         GetReply.Trial trial = in.hasRemaining() ? readTrial() : null;
-        return new GetReply(currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool, trial);
+        return new GetReply(
+                currentVersion, lagMs, streamLagMs, outcomes, body, starts, lengths, positions, pool, trial);
     }
 
     private GetReply.Trial readTrial() {
         long version = in.getLong();
         int lagElsewhereMs = in.getInt();
         int length = in.getInt();
-        String region = StandardCharsets.UTF_8.decode(in.slice(in.position(), length)).toString();
+        String region =
+                StandardCharsets.UTF_8.decode(in.slice(in.position(), length)).toString();
         return new GetReply.Trial(region, version, lagElsewhereMs);
     }
 

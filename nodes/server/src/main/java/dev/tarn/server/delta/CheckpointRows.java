@@ -16,7 +16,6 @@ import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StoredWrites;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamEntry.Kind;
-import dev.tarn.store.StreamState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -47,10 +46,6 @@ public final class CheckpointRows implements AutoCloseable {
 
     /** Nothing may be applied to the version's stores during this call. Throws UNAVAILABLE unless they have it whole. */
     public CheckpointRows(Layers live, Dataset dataset, long pushId, long cut, Sizes sizes) {
-        StreamState state = live.stream().state();
-        if (!state.complete() || state.trim() > live.cut()) {
-            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica no longer serves the checkpoint's version");
-        }
         this.cut = cut;
         mark = pushId;
         inlineBytes = DeltaStore.inlineBytes(sizes);

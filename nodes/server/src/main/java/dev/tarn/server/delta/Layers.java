@@ -2,12 +2,15 @@ package dev.tarn.server.delta;
 
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.Coding;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.protocol.control.States;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Source;
+import dev.tarn.store.StreamState;
 import dev.tarn.store.StreamStore;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +80,15 @@ public record Layers(StreamStore stream, @Nullable StreamStore deltas, Beneath b
         return new Source(stream, deltas, beneath.checkpoint(), beneath.base(), cut());
     }
 
-    /** Layers that stay as these are now, until they are closed. Nothing may be applied during this call. */
+    /**
+     * Layers that stay as these are now, until they are closed. Nothing may be applied during this call. Throws
+     * UNAVAILABLE unless the stream has the version whole, which any chunk or trim can end.
+     */
     Layers snapshot() {
+        StreamState state = stream.state();
+        if (!state.complete() || state.trim() > cut()) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, "The replica no longer holds the version whole");
+        }
         StreamStore frozen = stream.snapshot();
         try {
             return new Layers(frozen, deltas == null ? null : deltas.snapshot(), beneath);

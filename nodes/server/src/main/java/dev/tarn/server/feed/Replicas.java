@@ -243,10 +243,16 @@ public final class Replicas {
         return Optional.ofNullable(hosted.get(id));
     }
 
-    /** A snapshot of a replica's rows, which the caller must close. Throws UNAVAILABLE unless it serves the version. */
-    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version) {
+    /**
+     * A snapshot of a replica's rows, which the caller must close. Throws UNAVAILABLE unless it would answer a read of the
+     * version at that position: a store that is being fetched again is whole too, as far as it has got.
+     */
+    public CompletableFuture<RowCursor> snapshot(ReplicaId id, long version, long minPosition) {
         HostedReplica replica = get(id).orElseThrow(
                         () -> new TarnException(ErrorCode.UNAVAILABLE, "Partition " + id.partition() + " is not open"));
+        if (!replica.view().serves(version) || replica.position() < minPosition) {
+            throw new TarnException(ErrorCode.UNAVAILABLE, replica + " doesn't serve version " + version + " now");
+        }
         return RowScans.snapshot(replica, version);
     }
 

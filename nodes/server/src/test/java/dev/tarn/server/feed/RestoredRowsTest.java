@@ -227,6 +227,15 @@ class RestoredRowsTest {
     }
 
     @Test
+    void noScanBeginsOnAStreamThatHasJustLetWritesOfItsVersionGo() {
+        BareReplica replica = replica();
+        Layers version = replica.serve(Beneath.of(null, 0));
+        replica.write(replica.under(1).put("k", Map.of("t", 5, "needed", 8)));
+        replica.writer.trim(replica.position());
+        assertThatThrownBy(() -> rows(replica.writer.snapshot(version))).hasMessageContaining("no longer");
+    }
+
+    @Test
     void aPieceThatNoWriteCouldHaveMadeIsRefused() {
         FieldTotal.Builder total = FieldTotal.newBuilder().setSchemaId(1).setName("n");
         FieldValue.Builder set = FieldValue.newBuilder().setSchemaId(1).setName("n");
