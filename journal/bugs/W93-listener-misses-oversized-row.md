@@ -14,4 +14,4 @@ was written for 0.2.0. One that doesn't catch the refusal still keeps its old va
 
 **Cost.** None.
 
-**Test.** `ListenerOfLargeRowTest`, which failed before. It doesn't cover the scan.
+**Test.** `ListenerOfLargeRowTest`, which failed before. Its scan was added later.
