@@ -130,6 +130,7 @@ public final class BrokerNode implements RunningNode {
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
                 new LostOffsets(layout, state, transport.loop()::nowMs, this::isProvenToLead),
+                new StrandedIds(layout, timekeeper::standing, timekeeper::nowMs),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),
                 asked -> Testimony.gather(

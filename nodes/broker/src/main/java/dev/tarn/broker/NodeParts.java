@@ -22,6 +22,7 @@ record NodeParts(
         Notes notes,
         Confirmations confirmations,
         LostOffsets lostOffsets,
+        StrandedIds strandedIds,
         LossFence fence,
         List<NodeConfig> controllers,
         Function<Predicate<Server>, Testimony> someServers) {

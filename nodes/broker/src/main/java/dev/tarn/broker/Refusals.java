@@ -79,6 +79,7 @@ final class Refusals implements GuardedBroker.Rules {
                 .or(() -> node.fence().objection(LossFence.End.of(log), records))
                 .<ApiException>map(PolicyViolationException::new)
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
+                .or(() -> node.strandedIds().objection(log, records))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
     }
 

@@ -107,6 +107,16 @@ final class Timekeeper implements AutoCloseable {
         return report.build();
     }
 
+    /** The same without the times that run, and cheap enough for every append. */
+    ClockReport standing() {
+        return standing;
+    }
+
+    /** Only once the time is set. */
+    long nowMs() {
+        return time.join().milliseconds();
+    }
+
     private double skewSeconds() {
         ClockReport report = report();
         return report.hasLogMs() ? (report.getWallMs() - report.getLogMs()) / 1000.0 : 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DiskPhase;
 import dev.tarn.proto.DiskReport;
@@ -86,6 +87,7 @@ class GuardTest {
                         new Notes(disk, health, peers, List::of, Optional::empty),
                         new Confirmations(disk),
                         new LostOffsets(layout, ClusterState::getDefaultInstance, () -> 0, (_, _) -> false),
+                        new StrandedIds(layout, ClockReport::getDefaultInstance, () -> 0),
                         new LossFence(layout, ClusterState::getDefaultInstance, 0),
                         List.of(),
                         _ -> testimony),

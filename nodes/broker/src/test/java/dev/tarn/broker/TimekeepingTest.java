@@ -8,11 +8,18 @@ import dev.tarn.log.ClockReading;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,6 +79,12 @@ class TimekeepingTest {
 
         long errorMs() {
             return keeping.time().orElseThrow().milliseconds() - (EPOCH_MS + nowMs);
+        }
+
+        /** As the partition's new leader. */
+        Optional<ApiException> offer(StampedStream stream, String id) throws IOException {
+            long timeMs = keeping.time().orElseThrow().milliseconds();
+            return stream.offer(stream.guard(report(), timeMs, Runnable::run, 100), timeMs, StampedStream.write(id));
         }
 
         List<ClockDoubt> doubts() {
@@ -260,17 +273,65 @@ class TimekeepingTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, HOUR_MS})
+    void clocksThatArePutForwardEndNoIdsWindowEarly(long errorMs, @TempDir Path dir) throws IOException {
+        try (StampedStream stream = new StampedStream(dir)) {
+            startAll();
+            west.up = false;
+            nodes.forEach(node -> node.wallErrorMs = errorMs);
+            run(Timekeeping.PATIENCE_MS - 8_000);
+            assertThat(east.offer(stream, "first")).isEmpty();
+            run(16_000);
+            assertThat(east.errorMs()).isGreaterThan(errorMs - 1_000);
+            assertThat(east.offer(stream, "new")).isEmpty();
+
+            run(Limits.ID_WINDOW_MS - 22_000);
+            east.restartProcess();
+            west.start();
+            run(1_000);
+            for (Node node : nodes) {
+                assertThat(node.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
+            }
+            run(20_000);
+            assertThat(west.offer(stream, "first")).isEmpty();
+            assertThat(nodes).allMatch(node -> node.report().getStepsCount() == 0);
+        }
+    }
+
     @Test
-    @KnownBug(value = "W90", failsWith = "the log's time between a write and its repeat")
-    void clocksThatArePutForwardEndNoIdsWindowEarly() {
-        startAll();
-        nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
-        run(Timekeeping.PATIENCE_MS - 8_000);
-        long writtenMs = nowMs + east.errorMs();
-        run(16_000);
-        assertThat(nowMs + east.errorMs() - writtenMs)
-                .as("the log's time between a write and its repeat")
-                .isLessThan(Limits.ID_WINDOW_MS);
+    void norDoesASecondStep(@TempDir Path dir) throws IOException {
+        try (StampedStream stream = new StampedStream(dir)) {
+            startAll();
+            nodes.forEach(node -> node.wallErrorMs = HOUR_MS);
+            run(Timekeeping.PATIENCE_MS - 8_000);
+            assertThat(east.offer(stream, "first")).isEmpty();
+            run(16_000);
+            nodes.forEach(node -> node.wallErrorMs = 2 * HOUR_MS);
+            run(Timekeeping.PATIENCE_MS + 8_000);
+            assertThat(east.errorMs()).isGreaterThan(2 * HOUR_MS - 1_000);
+            assertThat(east.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
+        }
+    }
+
+    @Test
+    void norDoesAMachineThatLeadsAsItWakes(@TempDir Path dir) throws IOException {
+        try (StampedStream stream = new StampedStream(dir)) {
+            startAll();
+            assertThat(east.offer(stream, "old")).isEmpty();
+            run(60_000);
+            east.up = false;
+            run(HOUR_MS);
+            assertThat(west.offer(stream, "other")).isEmpty();
+            east.frozenMs = HOUR_MS;
+            east.up = true;
+            assertThat(east.offer(stream, "first")).isEmpty();
+            run(ROUND_MS);
+            assertThat(east.offer(stream, "new")).containsInstanceOf(RetriableException.class);
+            run(1_000);
+            assertThat(west.offer(stream, "first")).containsInstanceOf(PolicyViolationException.class);
+            assertThat(west.offer(stream, "old")).isEmpty();
+        }
     }
 
     @Test
