@@ -116,10 +116,10 @@ public final class IdReplay {
     }
 
     /**
-     * Whether a key of the changes may have a remembered id from before a time, on a write whose order with them matters.
+     * Whether a key of the changes may have a remembered id from between two times, on a write whose order with them matters.
      * That of two additions doesn't.
      */
-    public boolean remembersKeys(List<Change> changes, long beforeMs) {
+    public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
         Map<ByteString, Boolean> onlyAdds = new HashMap<>();
         changes.forEach(change -> onlyAdds.merge(
                 ByteString.copyFrom(change.key()), change.kind() == Change.Kind.ADD, Boolean::logicalAnd));
@@ -128,7 +128,7 @@ public final class IdReplay {
                 changes.stream()
                         .mapToInt(change -> placement.partition(change.key()))
                         .distinct(),
-                (log, ends) -> await(log.offsetsAt(topic, ends, nowMs() - Limits.ID_WINDOW_MS)),
+                (log, ends) -> await(log.offsetsAt(topic, ends, Math.max(afterMs, nowMs() - Limits.ID_WINDOW_MS))),
                 (log, ends) -> await(log.offsetsAt(topic, ends, beforeMs)),
                 (key, id, adds, sentMs) -> {
                     Boolean ours = onlyAdds.get(ByteString.copyFrom(key));

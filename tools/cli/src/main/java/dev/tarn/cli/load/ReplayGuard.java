@@ -82,7 +82,7 @@ final class ReplayGuard {
     private boolean mustWait(List<Change> row) {
         if (!begun) {
             begun = true;
-            if (checked && onlyAdds && !replay.remembersKeys(List.copyOf(someAdditions), replay.nowMs())) {
+            if (checked && onlyAdds && !replay.remembersKeys(List.copyOf(someAdditions), 0, replay.nowMs())) {
                 return false;
             }
             if (replay.find(row, longAgo) == IdReplay.Sent.LONG_AGO && replay.remembersAny()) {

@@ -118,8 +118,8 @@ final class DatasetSink implements TopicFeed.Sink, Screen.Schemas, AutoCloseable
     }
 
     @Override
-    public boolean remembersKeys(List<Change> changes, long beforeMs) {
-        return new IdReplay(client, dataset()).remembersKeys(changes, beforeMs);
+    public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
+        return new IdReplay(client, dataset()).remembersKeys(changes, afterMs, beforeMs);
     }
 
     @Override

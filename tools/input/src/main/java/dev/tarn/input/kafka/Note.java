@@ -25,7 +25,7 @@ record Note(
     private static final Pattern FORMAT_1 = Pattern.compile("tarn-1 writing to " + NUMBER + " until " + NUMBER);
     private static final Pattern FORMATS_2_AND_3 = Pattern.compile("tarn-(?:2|3 dataset (\\S+) " + ID
             + " topic (\\S+) of ([0-9]{1,9}) pass " + ID + "(?: wrote " + NUMBER + ")?(?: replaying to " + NUMBER
-            + " since " + NUMBER
+            + " since " + NUMBER + "(?: after " + NUMBER + ")?"
             + ")?) caught up " + NUMBER
             + "(?: writing to " + NUMBER + " from " + NUMBER + " until " + NUMBER + ")?");
 
@@ -45,8 +45,12 @@ record Note(
             long wroteMs,
             @Nullable Replay replay) {}
 
-    /** The messages below {@code end} were there when the group began, was moved or came back, at {@code sinceMs}. */
-    record Replay(long end, long sinceMs) {}
+    /**
+     * The messages below {@code end} were there when the group began, was moved or came back, at {@code sinceMs}.
+     *
+     * @param afterMs the group's own earlier writes lie before this; 0 if their ids were all forgotten by then
+     */
+    record Replay(long end, long sinceMs, long afterMs) {}
 
     /** The messages below {@code end} were first sent at {@code fromMs}, and can count only before {@code untilMs}. */
     record Intent(long end, long fromMs, long untilMs) {}
@@ -73,9 +77,9 @@ record Note(
                                 (int) number(parts, 4),
                                 id(parts, 5),
                                 parts.group(6) == null ? 0 : number(parts, 6),
-                                parts.group(7) == null ? null : new Replay(number(parts, 7), number(parts, 8))),
-                number(parts, 9),
-                parts.group(10) == null ? null : new Intent(number(parts, 10), number(parts, 11), number(parts, 12)));
+                                parts.group(7) == null ? null : new Replay(number(parts, 7), number(parts, 8), parts.group(9) == null ? 0 : number(parts, 9))),
+                number(parts, 10),
+                parts.group(11) == null ? null : new Intent(number(parts, 11), number(parts, 12), number(parts, 13)));
     }
 
     /** The latest time at which the feed is known to have run. */
@@ -91,7 +95,7 @@ record Note(
                                 + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs)
                                 + (origin.replay == null
                                         ? ""
-                                        : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs))
+                                        : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs + (origin.replay.afterMs == 0 ? "" : " after " + origin.replay.afterMs)))
                 + " caught up " + caughtUpMs
                 + (intent == null
                         ? ""

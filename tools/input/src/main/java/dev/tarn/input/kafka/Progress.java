@@ -1,6 +1,7 @@
 package dev.tarn.input.kafka;
 
 import dev.tarn.protocol.Limits;
+import dev.tarn.push.write.IdReplay;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -43,9 +44,12 @@ final class Progress {
         wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
     }
 
-    /** Whether the group's own ids are forgotten, and another group has had the time to send some that are. */
-    boolean wasAway(long nowMs) {
-        return nowMs - Math.max(wroteMs, replay == null ? 0 : replay.sinceMs()) >= Limits.ID_WINDOW_MS;
+    /** Whether an earlier run's replay still says when to wait. After a whole window, another group may have fed anew. */
+    boolean resumesReplay(long nowMs) {
+        Note.Replay earlier = replay();
+        return earlier != null
+                && nowMs - earlier.sinceMs() < IdReplay.WAIT.toMillis()
+                && nowMs - Math.max(wroteMs, earlier.sinceMs()) < Limits.ID_WINDOW_MS;
     }
 
     void wrote(long nowMs) {
@@ -56,8 +60,9 @@ final class Progress {
         return wroteMs;
     }
 
-    void startReplay(long end, long nowMs) {
-        replay = new Note.Replay(end, nowMs);
+    /** @param afterMs none of the group's earlier writes is as late */
+    void startReplay(long end, long nowMs, long afterMs) {
+        replay = new Note.Replay(end, nowMs, nowMs - afterMs >= Limits.ID_WINDOW_MS ? 0 : afterMs);
     }
 
     /** Null once it is all saved. */

@@ -4,7 +4,9 @@ import dev.tarn.protocol.Limits;
 import dev.tarn.push.write.Change;
 import dev.tarn.push.write.IdReplay;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -20,31 +22,48 @@ final class ReplayHold {
     /** Allows for the clocks of the topic's producers. */
     private static final long REPEATS_FOR_MS = Limits.ID_WINDOW_MS / 2;
 
-    private final List<Change> replayed = new ArrayList<>();
-    private long fromMs = Long.MAX_VALUE;
-    private long untilMs;
-    private @Nullable Boolean mayUndo;
+    /** A write may reach the log this much later than it was let through. */
+    private static final long UNDER_WAY_MS = TopicFeed.WINDOW_MS + 5_000;
+
+    /** By the times alone, so that partitions which came back alike share one look at the log. */
+    private final Map<Note.Replay, Part> parts = new HashMap<>();
+
+    private static final class Part {
+        final List<Change> replayed = new ArrayList<>();
+        long fromMs = Long.MAX_VALUE;
+
+        @Nullable
+        Boolean mayUndo;
+    }
 
     void add(ConsumerRecord<?, ?> message, List<Change> changes, Note.Replay replay) {
         if (message.offset() < replay.end()) {
-            fromMs = Math.min(fromMs, Math.min(message.timestamp(), replay.sinceMs()) + REPEATS_FOR_MS);
-            untilMs = Math.max(untilMs, replay.sinceMs() + IdReplay.WAIT.toMillis());
-            replayed.addAll(changes);
-            mayUndo = null;
+            Part part = parts.computeIfAbsent(new Note.Replay(0, replay.sinceMs(), replay.afterMs()), _ -> new Part());
+            long oldMs = Math.min(message.timestamp(), replay.sinceMs()) + REPEATS_FOR_MS;
+            // What another group has sent since this one left is remembered for a window from then.
+            part.fromMs = Math.min(part.fromMs, Math.max(oldMs, replay.afterMs() + Limits.ID_WINDOW_MS - UNDER_WAY_MS));
+            part.replayed.addAll(changes);
+            part.mayUndo = null;
         }
     }
 
     /** @param remembersKeys see {@link IdReplay#remembersKeys} */
-    boolean holds(long nowMs, BiPredicate<List<Change>, Long> remembersKeys) {
-        if (nowMs < fromMs || nowMs >= untilMs) {
+    boolean holds(long nowMs, BiPredicate<List<Change>, Note.Replay> remembersKeys) {
+        return parts.entrySet().stream().anyMatch(entry -> holds(entry.getValue(), entry.getKey(), nowMs, remembersKeys));
+    }
+
+    private static boolean holds(
+            Part part, Note.Replay replay, long nowMs, BiPredicate<List<Change>, Note.Replay> remembersKeys) {
+        long untilMs = replay.sinceMs() + IdReplay.WAIT.toMillis();
+        if (nowMs < part.fromMs || nowMs >= untilMs) {
             return false;
         }
-        if (mayUndo == null) {
-            mayUndo = remembersKeys.test(replayed, untilMs - IdReplay.WAIT.toMillis());
-            if (mayUndo) {
+        if (part.mayUndo == null) {
+            part.mayUndo = remembersKeys.test(part.replayed, replay);
+            if (part.mayUndo) {
                 LOG.warn(IdReplay.warning((untilMs - nowMs) / 1000));
             }
         }
-        return mayUndo;
+        return part.mayUndo;
     }
 }

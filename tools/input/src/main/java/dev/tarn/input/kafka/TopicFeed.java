@@ -78,7 +78,7 @@ final class TopicFeed {
         boolean hasRecentIds();
 
         /** See {@link dev.tarn.push.write.IdReplay#remembersKeys}. */
-        boolean remembersKeys(List<Change> changes, long beforeMs);
+        boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs);
 
         /** Offsets are missing among messages that were written at most so long ago. Throws if that can hide a delete. */
         void checkHole(TopicPartition source, long ageMs);
@@ -273,13 +273,14 @@ final class TopicFeed {
         Supplier<Boolean> othersFeed = Suppliers.memoize(() -> askLog(sink::hasRecentIds));
         group.starts(partitions).forEach((source, start) -> {
             Progress progress = new Progress(start);
-            boolean cameBack =
-                    start.note().origin() != null && start.note().intent() == null && progress.wasAway(nowMs);
-            if (ends.containsKey(source) && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
-                progress.startReplay(ends.get(source), nowMs);
+            Intent intent = start.note().intent();
+            long leftMs = Math.max(progress.wroteMs(), intent == null ? 0 : intent.untilMs()) + BROKER_CLOCK_SLACK_MS;
+            boolean cameBack = start.note().origin() != null && leftMs < nowMs && !progress.resumesReplay(nowMs);
+            if (ends.getOrDefault(source, 0L) > start.position().offset()
+                    && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
+                progress.startReplay(ends.get(source), nowMs, leftMs);
             }
             assigned.put(source, progress);
-            Intent intent = start.note().intent();
             if (intent != null) {
                 mustReach.put(source, intent.end());
                 firstSentMs = Math.min(firstSentMs, intent.fromMs());
@@ -377,8 +378,8 @@ final class TopicFeed {
         return all.isEmpty() ? change -> false : sink.counted(all, firstSentMs, untilMs);
     }
 
-    private boolean remembersKeys(List<Change> changes, long beforeMs) {
-        return askLog(() -> sink.remembersKeys(changes, beforeMs));
+    private boolean remembersKeys(List<Change> changes, Note.Replay replay) {
+        return askLog(() -> sink.remembersKeys(changes, replay.afterMs(), replay.sinceMs()));
     }
 
     /** While the log is away, the answer is the one that makes the feed wait. */

@@ -8,7 +8,6 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
-import dev.tarn.known.KnownBug;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -159,7 +158,7 @@ class TopicFeedTest {
     void oldMessagesThatCanUndoNothingDoNotOutwaitTheFeedsOwnIds() {
         World world = new Events() {
             @Override
-            public boolean remembersKeys(List<Change> changes, long beforeMs) {
+            public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
                 return false;
             }
 
@@ -189,7 +188,6 @@ class TopicFeedTest {
     }
 
     @Test
-    @KnownBug(value = "S54", failsWith = "the minutes that it waited")
     void aGroupThatComesBackInTimeWaitsOnceItFallsBehindAnother() {
         List<Long> minutes = new ArrayList<>();
         World world = new Events() {
@@ -208,11 +206,64 @@ class TopicFeedTest {
                 .isGreaterThanOrEqualTo(10);
     }
 
-    /** The group has saved one message of each partition, and another group the rest. Returns when it starts again. */
+    @Test
+    void soDoesOneThatLeftWithinABatchOrIsRestartedOnceMore() {
+        List<Long> minutes = new ArrayList<>();
+        World world = new Events() {
+            boolean stopped;
+
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                minutes.add((nowMs - producedMs) / 60_000);
+            }
+
+            @Override
+            void mayCrash() {
+                if (!stopped && !minutes.isEmpty()) {
+                    stopped = true;
+                    nowMs += 2 * 60_000;
+                    throw new Crash();
+                }
+            }
+        };
+        comeBack(world, 9, new Note.Intent(2, world.nowMs(), world.nowMs() + TopicFeed.WINDOW_MS));
+        assertThat(minutes.getFirst()).isEqualTo(9);
+        assertThat(minutes.stream().skip(1)).isNotEmpty().allMatch(minute -> minute >= 19);
+    }
+
+    @Test
+    void aSlowRestartDoesNotOutwaitItsOwnIds() {
+        List<Long> minutes = new ArrayList<>();
+        World world = new Events() {
+            final long leftMs = nowMs();
+
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                minutes.add((nowMs - producedMs) / 60_000);
+                nowMs += minutes.size() == 1 ? 45_000 : 0;
+            }
+
+            @Override
+            public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
+                return Math.max(afterMs, nowMs() - Limits.ID_WINDOW_MS) <= leftMs;
+            }
+
+            @Override
+            void mayCrash() {}
+        };
+        comeBack(world, 9);
+        assertThat(minutes).hasSizeGreaterThan(1).allMatch(minute -> minute <= 10);
+    }
+
     private static long comeBack(World world, int minutesAway) {
+        return comeBack(world, minutesAway, null);
+    }
+
+    /** The group has saved one message of each partition, and another group the rest. Returns when it starts again. */
+    private static long comeBack(World world, int minutesAway, Note.Intent intent) {
         Note.Origin origin = new Note.Origin(new Note.Ends("d", 1, "id"), PARTITIONS.size(), 7, world.nowMs(), null);
         PARTITIONS.forEach(source ->
-                world.commits.put(source, new OffsetAndMetadata(1, new Note(origin, 0, null).text())));
+                world.commits.put(source, new OffsetAndMetadata(1, new Note(origin, 0, intent).text())));
         world.mayReplay = true;
         world.nowMs += minutesAway * 60_000L;
         long backMs = world.nowMs();
@@ -510,7 +561,7 @@ class TopicFeedTest {
         }
 
         @Override
-        public boolean remembersKeys(List<Change> changes, long beforeMs) {
+        public boolean remembersKeys(List<Change> changes, long afterMs, long beforeMs) {
             return true;
         }
 
