@@ -7,12 +7,27 @@ with their ids after 16 s, the 6 whose repeats came after that step counted twic
 
 **Cause.** An id's window goes by append times alone, so that all replicas agree. To them a step looks like a pause in the writes.
 
-**It is open.**
+**Fix.** The replicas' rule stays, so they agree wherever they began, in any release. The log keeps out the records on which that rule would be wrong.
+A node reports a step a round before it takes it, and holds writes with ids meanwhile. All nodes then carry the step in their reports and files for 10 minutes.
+A leader reads the ids from before it out of its own copy, and refuses a batch with one that replicas have forgotten. That also covers a wrong guess that is put right,
+and the few records that a suspended leader stamps as it wakes.
 
 | Option | Why not |
 |---|---|
 | The log catches up at one and a half times its speed | Tried. The window then still shrinks to under 7 minutes, and an hour takes two to make up, in which cuts by time are refused. Two cases of `TimekeepingTest` fail, as a suspended machine and a wrong guess need the step |
-| Records carry the steps, and the window leaves them out | It would be exact. It needs a new stream format, a rule for replicas that begin at a trim mark, and cuts that keep the stream by it. Not built |
-| The log refuses ids for 10 minutes after a step | That stops ingestion for as long, and each node steps by itself. Not built |
+| Records carry the steps, and the window leaves them out | It would refuse nothing. It needs a new stream format, a rule for replicas that begin at a trim mark, and cuts that keep the stream by it. Not built |
+| The log refuses all ids for 10 minutes after a step | That stops all ingestion, even for a step of a second. It is what a partition falls back on |
+| Replicas count no gap between records as more than some seconds | Ids would outlast an outage, and a replay that has waited for them to be forgotten would lose rows. Not built |
+| The leader saves such a repeat as one that doesn't count | The same loss, if a loader's wait spans the step. A refusal drops nothing. Not built |
 
-**Test.** `TimekeepingTest.clocksThatArePutForwardEndNoIdsWindowEarly` is expected to fail.
+**Cost.** Such a repeat is refused, not acknowledged, and so are its neighbours in the producer's batch. One that is tried until the 10 minutes are over then counts, as
+any repeat does that late. After a step, each leader reads 10 minutes of its partitions that get ids, and those writes wait for it; that was not timed on a large log. At 150,000 writes a second all leaders
+together hold 720 MB. A step comes a round later. `ClockReport` has two new fields.
+
+**Limits.** An existing Kafka and a log node of 0.2.0 refuse nothing. Clocks that are ahead when all machines restart look like an outage, as in
+[O6](O6-clocks-wrong-at-a-restart.md). By the code, a node that hears no majority of clocks steps late, and others learn only then that its stamps were early.
+
+**Test.** `TimekeepingTest.clocksThatArePutForwardEndNoIdsWindowEarly`, `norDoesASecondStep` and `norDoesAMachineThatLeadsAsItWakes`, which fail if steps aren't
+recorded, and `StrandedIdsTest`. The first used to ask that the time not step, and now asks what becomes of the repeat.
+
+**Rerun.** RERUN

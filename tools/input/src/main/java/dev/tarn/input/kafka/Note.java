@@ -77,7 +77,12 @@ record Note(
                                 (int) number(parts, 4),
                                 id(parts, 5),
                                 parts.group(6) == null ? 0 : number(parts, 6),
-                                parts.group(7) == null ? null : new Replay(number(parts, 7), number(parts, 8), parts.group(9) == null ? 0 : number(parts, 9))),
+                                parts.group(7) == null
+                                        ? null
+                                        : new Replay(
+                                                number(parts, 7),
+                                                number(parts, 8),
+                                                parts.group(9) == null ? 0 : number(parts, 9))),
                 number(parts, 10),
                 parts.group(11) == null ? null : new Intent(number(parts, 11), number(parts, 12), number(parts, 13)));
     }
@@ -95,7 +100,10 @@ record Note(
                                 + (origin.wroteMs == 0 ? "" : " wrote " + origin.wroteMs)
                                 + (origin.replay == null
                                         ? ""
-                                        : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs + (origin.replay.afterMs == 0 ? "" : " after " + origin.replay.afterMs)))
+                                        : " replaying to " + origin.replay.end + " since " + origin.replay.sinceMs
+                                                + (origin.replay.afterMs == 0
+                                                        ? ""
+                                                        : " after " + origin.replay.afterMs)))
                 + " caught up " + caughtUpMs
                 + (intent == null
                         ? ""

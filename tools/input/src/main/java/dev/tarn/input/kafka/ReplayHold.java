@@ -49,7 +49,8 @@ final class ReplayHold {
 
     /** @param remembersKeys see {@link IdReplay#remembersKeys} */
     boolean holds(long nowMs, BiPredicate<List<Change>, Note.Replay> remembersKeys) {
-        return parts.entrySet().stream().anyMatch(entry -> holds(entry.getValue(), entry.getKey(), nowMs, remembersKeys));
+        return parts.entrySet().stream()
+                .anyMatch(entry -> holds(entry.getValue(), entry.getKey(), nowMs, remembersKeys));
     }
 
     private static boolean holds(

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -253,6 +254,24 @@ class TopicFeedTest {
         };
         comeBack(world, 9);
         assertThat(minutes).hasSizeGreaterThan(1).allMatch(minute -> minute <= 10);
+    }
+
+    @Test
+    @KnownBug(value = "S54", failsWith = "the minutes that it waited")
+    void aGroupWaitsOnceItFallsBehindAnotherThatRunsBesideIt() {
+        List<Long> minutes = new ArrayList<>();
+        World world = new Events() {
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                minutes.add((nowMs - producedMs) / 60_000);
+                nowMs += minutes.size() == 1 ? 11 * 60_000 : 0;
+            }
+
+            @Override
+            void mayCrash() {}
+        };
+        comeBack(world, 0);
+        assertThat(minutes.get(1) - 11).as("the minutes that it waited").isGreaterThanOrEqualTo(10);
     }
 
     private static long comeBack(World world, int minutesAway) {
