@@ -276,9 +276,9 @@ final class TopicFeed {
             Intent intent = start.note().intent();
             long leftMs = Math.max(progress.wroteMs(), intent == null ? 0 : intent.untilMs()) + BROKER_CLOCK_SLACK_MS;
             boolean cameBack = start.note().origin() != null && leftMs < nowMs && !progress.resumesReplay(nowMs);
-            if (ends.getOrDefault(source, 0L) > start.position().offset()
-                    && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
-                progress.startReplay(ends.get(source), nowMs, leftMs);
+            long end = ends.getOrDefault(source, 0L);
+            if (end > start.position().offset() && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
+                progress.startReplay(end, nowMs, leftMs);
             }
             assigned.put(source, progress);
             if (intent != null) {
