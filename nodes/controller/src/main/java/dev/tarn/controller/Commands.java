@@ -31,16 +31,25 @@ final class Commands {
     private final Loop loop;
     private final Cuts cuts;
     private final Padding padding;
+    private final LastCopies lastCopies;
     private final ControlLog log;
     private final LogAdmin admin;
     private final Executor schemaChecks;
     private int running;
     private int checking;
 
-    Commands(Loop loop, Cuts cuts, Padding padding, ControlLog log, LogAdmin admin, Executor schemaChecks) {
+    Commands(
+            Loop loop,
+            Cuts cuts,
+            Padding padding,
+            LastCopies lastCopies,
+            ControlLog log,
+            LogAdmin admin,
+            Executor schemaChecks) {
         this.loop = loop;
         this.cuts = cuts;
         this.padding = padding;
+        this.lastCopies = lastCopies;
         this.log = log;
         this.admin = admin;
         this.schemaChecks = schemaChecks;
@@ -69,7 +78,8 @@ final class Commands {
             case ADD_SCHEMA -> addSchema(command);
             case DELETE_DATASET ->
                 command.getDatasetId() == 0 ? log.catchUp().thenCompose(_ -> delete(command)) : delete(command);
-            case SET_MEMBERS -> prepared(() -> setMembers(command));
+            case SET_MEMBERS -> prepared(() -> setMembers(command).thenComposeAsync(this::checkLastCopies, loop));
+            case REMOVE_SERVER, SET_REPLICAS -> checkLastCopies(command).thenComposeAsync(this::append, loop);
             default -> append(command);
         };
     }
@@ -95,22 +105,24 @@ final class Commands {
 
     /**
      * Padding lets the log go on, and no writer may get in that hasn't heard of the acceptance. Halted replicas keep writes
-     * out until then, so it comes first. Without any, only the log does, so it waits until the news has spread.
+     * out until then, so it comes first. Without any, only the log does, so it waits until the news has spread. Either way
+     * a heartbeat follows the control record, as a replica waits at one only for what was recorded before it.
      */
     private CompletableFuture<Long> acceptLoss(Command command) {
         return log.catchUp().thenCompose(_ -> {
-            rehearse(command);
+            // A command that is sent again has been counted.
+            int losses = States.requireDataset(rehearse(command), command.getDataset(), command.getDatasetId())
+                    .getLossesAccepted();
             ClusterState before = log.state();
             Dataset dataset = dataset(command);
-            if (States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3)) {
-                return padding.padStream(before, dataset, dataset.getLossesAccepted() + 1)
-                        .thenComposeAsync(_ -> append(command), loop);
-            }
-            return append(command)
-                    .thenCompose(offset -> after(States.LOSS_NEWS_MS)
-                            .thenCompose(_ -> padding.padStream(
-                                    before, dataset, dataset(command).getLossesAccepted()))
-                            .thenApply(_ -> offset));
+            boolean padsFirst = States.lossReported(before, dataset.getId()) || !States.inFormat(before, 3);
+            CompletableFuture<Long> recorded = padsFirst
+                    ? padding.padStream(before, dataset, losses).thenComposeAsync(_ -> append(command), loop)
+                    : append(command);
+            return recorded.thenCompose(offset -> after(padsFirst ? 0 : States.LOSS_NEWS_MS)
+                    .thenCompose(_ ->
+                            padding.padStream(before, dataset, dataset(command).getLossesAccepted()))
+                    .thenApply(_ -> offset));
         });
     }
 
@@ -147,6 +159,12 @@ final class Commands {
             }
         }
         return admin.checkChange(command.getSetMembers()).thenApply(_ -> command);
+    }
+
+    private CompletableFuture<Command> checkLastCopies(Command command) {
+        return log.catchUp()
+                .thenCompose(_ -> lastCopies.requireKept(log.state(), rehearse(command)))
+                .thenApply(_ -> command);
     }
 
     private CompletableFuture<Command> create(Command asked) {

@@ -104,6 +104,7 @@ public final class Controller implements CallHandler, AutoCloseable {
                 loop,
                 new Cuts(cluster, environment, log),
                 new Padding(loop, environment.log()),
+                new LastCopies(loop, environment.log()),
                 log,
                 admin,
                 environment.schemaChecks());

@@ -1,5 +1,6 @@
 package dev.tarn.controller.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.tarn.controller.plan.Readiness.Standing;
 import dev.tarn.proto.Placement;
@@ -75,11 +76,12 @@ final class Line {
 
     /** Promotes finished rebuilds, drops the replicas that they replace, and cancels those no longer wanted. */
     void finishRebuilds() {
-        joining.removeIf(node -> !keeps(node));
+        boolean mayDrop = followsLog();
+        joining.removeIf(node -> mayDrop && !keeps(node));
         List<Node> finished = joining.stream().filter(this::rebuilt).toList();
         joining.removeAll(finished);
         replicas.addAll(finished);
-        while (replicas.size() > layout.copies && !replicas.stream().allMatch(this::stays)) {
+        while (mayDrop && replicas.size() > layout.copies && !replicas.stream().allMatch(this::stays)) {
             replicas.remove(Collections.min(replicas.reversed(), Comparator.comparingInt(this::worth)));
         }
         if (joining.isEmpty() || !replicas.contains(leaving)) {
@@ -90,7 +92,7 @@ final class Line {
                 layout.add(this, node);
             }
         }
-        while (!joining.isEmpty() && goal.size() + joining.size() > layout.copies) {
+        while (mayDrop && !joining.isEmpty() && goal.size() + joining.size() > layout.copies) {
             joining.removeLast();
         }
         joining.forEach(node -> layout.add(this, node));
@@ -102,7 +104,7 @@ final class Line {
 
     /** Drops sound replicas that are more than the dataset asks for. Those that serve are the last to go. */
     void dropSurplus() {
-        while (goal.size() > layout.copies) {
+        while (goal.size() > layout.copies && followsLog()) {
             Node surplus = Collections.max(
                     goal.reversed(),
                     Comparator.comparing((Node node) -> !rebuilt(node))
@@ -114,9 +116,17 @@ final class Line {
         }
     }
 
-    /** None is fresh while the log holds its stream back, when the replica that it replaces may have the only copy of lost records. */
+    /** None does while the log holds its stream back, when any member may have the only copy of lost records. */
+    private boolean followsLog() {
+        return Iterables.any(Iterables.concat(replicas, joining), node -> serving(node) && fresh(node));
+    }
+
     private boolean rebuilt(Node node) {
-        return hasCopied(node) && readiness.fresh(node.name(), layout.dataset.getId(), partition);
+        return hasCopied(node) && fresh(node);
+    }
+
+    private boolean fresh(Node node) {
+        return readiness.fresh(node.name(), layout.dataset.getId(), partition);
     }
 
     /** It needs the previous base too, or a rollback would not be instant. */

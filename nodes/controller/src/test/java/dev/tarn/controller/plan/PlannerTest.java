@@ -106,6 +106,27 @@ class PlannerTest {
     }
 
     @Test
+    void noCopyIsGivenUpWhileNoneFollowsTheLog() {
+        PlannedRegion region = new PlannedRegion(6, 6, 1).settle();
+        region.fresh = false;
+        region.setReplicas(4);
+        region.step();
+        String joining = region.placements().getFirst().getJoining(0);
+        region.set(joining, Host.Status.GONE, false);
+        region.settle().setReplicas(3);
+        assertThat(region.settle().placements().getFirst().getJoiningList()).containsExactly(joining);
+
+        region.fresh = true;
+        region.setReplicas(5);
+        region.settle().fresh = false;
+        region.setReplicas(3);
+        region.set(region.placements().getFirst().getReplicas(1), Host.Status.GONE, false);
+        assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(5);
+        region.fresh = true;
+        assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(3);
+    }
+
+    @Test
     void tradingSlicesEndsWhateverTheMachinesTheBudgetAndTheFaults() {
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
