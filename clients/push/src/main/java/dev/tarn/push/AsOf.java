@@ -45,8 +45,10 @@ public final class AsOf {
                 throw new TarnException(
                         ErrorCode.INVALID,
                         "Dataset " + dataset.getSpec().getName() + " takes streamed writes, so the push must say which"
-                                + " of them the export has. It has none after "
-                                + Instant.ofEpochMilli(exported.getAsOfMs())
+                                + " of them the export has"
+                                + (exported.hasAsOfMs()
+                                        ? ". It has none after " + Instant.ofEpochMilli(exported.getAsOfMs())
+                                        : "")
                                 + ". Give --as-of a `tarn cut` from just before the export, or the time when that"
                                 + " began, or restore it into a new dataset");
             }

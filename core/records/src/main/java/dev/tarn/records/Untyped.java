@@ -61,7 +61,9 @@ public final class Untyped extends TextNode {
             return TextNode.valueOf(textValue());
         }
         String text = textValue().strip();
-        if (kind == Kind.UNION && has(type, Kind.STRING) && (text.isEmpty() || !text.equals(textValue()))) {
+        if (kind == Kind.UNION
+                && has(type, Kind.STRING)
+                && (text.isEmpty() || text.equals("null") || !text.equals(textValue()))) {
             return TextNode.valueOf(textValue());
         }
         if (kind == Kind.UNION && bytes != null && text.isEmpty() && has(type, Kind.BYTES)) {

@@ -136,6 +136,7 @@ class ConversionTest {
             ['null','double','long'] | `` | null
             ['string',{'type':'long','logicalType':'timestamp-millis'}] | 5 | '5'
             ['string','long'] | 5 | 5
+            ['null','string','long'] | null | 'null'
             ['string','long'] | 1.50 | '1.50'
             ['string','long'] | True | 'True'
             ['string','long'] | [1] | '[1]'

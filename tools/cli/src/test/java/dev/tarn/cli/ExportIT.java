@@ -41,6 +41,7 @@ class ExportIT {
 
                 assertThat(Files.readAllLines(file))
                         .hasSize(round + 1)
+                        .map(String::stripTrailing)
                         .contains("{\"key\":\"k" + round + "\",\"value\":\"AQ==\"}");
                 assertThat(result.get("log_answered").asBoolean()).isTrue();
                 assertThat(result.get("lag_ms").asLong()).isBetween(1L, (System.nanoTime() - startNanos) / 1_000_000);

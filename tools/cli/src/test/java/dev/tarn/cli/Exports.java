@@ -17,7 +17,7 @@ final class Exports {
         try {
             cluster.tarn(ObjectArrays.concat(new String[] {"export", dataset, file.toString()}, options, String.class));
             return Files.readAllLines(file).stream()
-                    .map(line -> line.replace('"', '\''))
+                    .map(line -> line.stripTrailing().replace('"', '\''))
                     .sorted()
                     .toList();
         } finally {

@@ -68,10 +68,14 @@ class IngestPositionIT {
         create("position-restored");
         send(0, "{'n':1}", "{'n':1}");
         cluster.tarn(ingest("--add", "n", "--once"));
+        String backup = dir.resolve("restored.backup").toString();
+        cluster.tarn("export", name, backup);
         cluster.tarn("dataset", "delete", name, "--confirm");
         createDataset(name);
         cluster.tarn("push", name, file("export.jsonl", "{\"id\":\"ann\",\"n\":2,\"s\":null}"));
         send(0, "{'n':1}");
+        assertStops(cluster.run(ingest("--add", "n", "--once", "--confirm")), "nothing shows");
+        cluster.tarn("push", name, backup);
 
         String[] inDefaultGroup = {"ingest", name, "--brokers", brokers, "--topic", name, "--add", "n", "--once"};
         assertStops(cluster.run(inDefaultGroup), "may already hold its messages");

@@ -100,10 +100,9 @@ public final class InputFiles implements AutoCloseable {
         return found.size() == 1 && paths.size() == 1;
     }
 
-    /** If Avro files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
+    /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
     public Optional<Exported> exported() {
         return files.stream()
-                .filter(file -> file.format() == Format.AVRO)
                 .flatMap(file -> ExportMark.read(file).stream())
                 .max(Comparator.comparingLong(Exported::getAsOfMs));
     }

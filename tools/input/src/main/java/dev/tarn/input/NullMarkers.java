@@ -44,8 +44,8 @@ final class NullMarkers {
         if (DOUBTFUL.contains(cell)) {
             warnings.once(
                     "null " + cell,
-                    () -> place + ": " + cell + " in '" + column + "' is read as text. If it stands for null, add"
-                            + " --null '" + cell + "'; if it is text, --null ''");
+                    () -> place + ": " + cell + " in '" + column + "' is read as text, if the column takes text."
+                            + " If it stands for null, add --null '" + cell + "'; if it is text, --null ''");
         } else if (isNull && !hasMarker) {
             hasMarker = true;
             warnOfEscapes();

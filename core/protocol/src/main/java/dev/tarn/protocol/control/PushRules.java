@@ -76,6 +76,9 @@ final class PushRules {
             if (begin.getExported().hasEventsUnknownBeforeMs()) {
                 push.setEventsUnknownBeforeMs(begin.getExported().getEventsUnknownBeforeMs());
             }
+            if (begin.getExported().hasWrites()) {
+                push.setRestoredWrites(begin.getExported().getWrites());
+            }
         }
         dataset.addPushes(push.setId(begin.getPushId())
                 .setStage(Push.Stage.WRITING)

@@ -19,6 +19,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
 import dev.tarn.protocol.control.WriteRefusals;
@@ -27,6 +28,7 @@ import dev.tarn.push.PushColumns;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Save what a dataset reads as, streamed writes included. It needs no log.")
 public final class ExportCommand extends Subcommand {
     private static final long LOG_TIMEOUT_S = 15;
+    private static final Duration CLOCK_TIMEOUT = Duration.ofMillis(1_500);
     private static final int ROUNDS = 3;
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
@@ -83,10 +86,10 @@ public final class ExportCommand extends Subcommand {
                             + " without --batch");
         }
         Dataset dataset = PushSchemas.preview(served, push.getId());
-        try (ExportFile out =
-                new ExportFile(file, dataset, age(client.admin().state(), dataset, push.getId(), push.getAsOfMs()))) {
+        Exported age = age(client.admin().state(), dataset, push.getId(), push.getAsOfMs()).build();
+        try (ExportFile out = new ExportFile(file, dataset, age)) {
             new BatchScan(client, dataset, out).run(push);
-            long rows = out.finish(push.getAsOfMs());
+            long rows = out.finish(age);
             print(Output.object().put("rows", rows), saved(rows) + ".");
         }
     }
@@ -98,8 +101,9 @@ public final class ExportCommand extends Subcommand {
                 - TimeUnit.MILLISECONDS.toNanos(client.admin().stateLagMs());
         Dataset dataset = States.requireDataset(client.admin().state(), name, 0);
         Version version = States.currentVersion(dataset);
-        Exported age = age(client.admin().state(), dataset, version.getPushId(), version.getAsOfMs());
-        try (ExportFile out = new ExportFile(file, dataset, age)) {
+        Exported.Builder age = age(client.admin().state(), dataset, version.getPushId(), version.getAsOfMs());
+        age.getWritesBuilder().setDatasetId(dataset.getId()).setBeforeMs(0);
+        try (ExportFile out = new ExportFile(file, dataset, age.build())) {
             ServerScan scan = new ServerScan(client, dataset, streamEnds(dataset), out);
             try {
                 scan.run();
@@ -111,14 +115,36 @@ public final class ExportCommand extends Subcommand {
             }
             boolean streamed =
                     client.admin().state().getDatasetsOrDefault(name, dataset).getStreamed();
-            long rows = out.finish(Math.max(version.getAsOfMs(), streamed ? System.currentTimeMillis() : 0));
+            age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? System.currentTimeMillis() : 0));
+            if (!out.isJson()) {
+                age.getWritesBuilder().setBeforeMs(wholeBeforeMs(client, scan));
+            }
+            long rows = out.finish(age.build());
             long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(ElapsedClock.nowNanos() - stateNanos);
             report(scan, dataset, rows, state, Math.min(GetReply.UNKNOWN_LAG_MS, Math.max(scan.lagMs(), stateLagMs)));
             return true;
         }
     }
 
-    private static Exported age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
+    /** By the log's clock if a log node tells it, and otherwise by this machine's. 0 if unknown. */
+    private long wholeBeforeMs(TarnClient client, ServerScan scan) {
+        List<CompletableFuture<Long>> byLog = cluster().nodes(Role.LOG).stream()
+                .map(node -> client.admin()
+                        .describeNode(node, CLOCK_TIMEOUT)
+                        .handle((report, failure) ->
+                                failure == null && report.getClock().hasLogMs()
+                                        ? report.getClock().getLogMs() - scan.lagMs()
+                                        : 0))
+                .toList();
+        long beforeMs = byLog.stream()
+                .mapToLong(CompletableFuture::join)
+                .filter(timeMs -> timeMs > 0)
+                .min()
+                .orElseGet(() -> System.currentTimeMillis() - scan.lagMs());
+        return scan.lagMs() == GetReply.UNKNOWN_LAG_MS ? 0 : beforeMs;
+    }
+
+    private static Exported.Builder age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
         Exported.Builder age =
                 Exported.newBuilder().setAsOfMs(asOfMs).addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
         States.push(dataset, pushId)
@@ -126,7 +152,7 @@ public final class ExportCommand extends Subcommand {
                 .map(Push::getEventsFromMs)
                 .ifPresent(age::setEventsFromMs);
         WriteRefusals.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(age::setEventsUnknownBeforeMs);
-        return age.build();
+        return age;
     }
 
     private void report(ServerScan scan, Dataset dataset, long rows, StateAge state, long lagMs) {
@@ -145,7 +171,7 @@ public final class ExportCommand extends Subcommand {
         }
         if (!scan.oversizedKeys().isEmpty()) {
             note("These keys are left out, since their rows are too large to be read, or to be loaded again: "
-                    + scan.oversizedKeys());
+                    + scan.oversizedKeys() + ". A file that ends in .backup keeps rows of any size");
             markFailed();
         }
         state.doubt().ifPresent(this::note);

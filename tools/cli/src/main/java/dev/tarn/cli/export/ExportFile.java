@@ -134,14 +134,14 @@ public final class ExportFile implements Closeable {
         return Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
     }
 
-    /** Returns the number of rows, which may hold writes that were saved until {@code asOfMs}. */
-    public synchronized long finish(long asOfMs) throws IOException {
+    /** Returns the number of rows. {@code finalAge} may differ from the first one in its times alone. */
+    public synchronized long finish(Exported finalAge) throws IOException {
         if (backup) {
             avro.append(ByteBuffer.allocate(0));
         }
         closeWriters();
         if (!isJson()) {
-            ExportMark.replace(age, asOfMs, draft, headerBytes);
+            ExportMark.replace(age, finalAge, draft, headerBytes);
         }
         try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
             written.force(true);

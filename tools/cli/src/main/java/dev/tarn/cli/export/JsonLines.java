@@ -1,9 +1,12 @@
 package dev.tarn.cli.export;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
+import dev.tarn.input.ExportMark;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
@@ -12,7 +15,7 @@ import java.util.List;
 
 /** Rows as the lines that a push takes. */
 final class JsonLines {
-    private static final byte[] END = {'\n'};
+    private static final byte[] END = ExportMark.LINE_END.getBytes(US_ASCII);
 
     private JsonLines() {}
 

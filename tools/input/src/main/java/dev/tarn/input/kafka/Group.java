@@ -3,6 +3,7 @@ package dev.tarn.input.kafka;
 import dev.tarn.input.kafka.Note.Ends;
 import dev.tarn.input.kafka.Note.Intent;
 import dev.tarn.input.kafka.Note.Origin;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Instant;
@@ -29,14 +30,14 @@ final class Group {
     private final Ends ends;
     private final Runnable checkTopic;
     private final boolean confirmed;
-    private final long pushedAsOfMs;
+    private final SavedWrites restored;
     private int partitionsAtFirst;
     private boolean claimed;
 
     /**
      * @param checkTopic throws unless the topic still has its id
      * @param confirmed whether to go on from the offsets of an earlier dataset of this name
-     * @param pushedAsOfMs that of the dataset's current version; 0 if unknown
+     * @param restored what the dataset's current version is sure to have of an earlier one; empty if nothing
      */
     Group(
             Consumer<byte[], byte[]> consumer,
@@ -44,13 +45,13 @@ final class Group {
             Ends ends,
             Runnable checkTopic,
             boolean confirmed,
-            long pushedAsOfMs) {
+            SavedWrites restored) {
         this.consumer = consumer;
         this.topic = topic;
         this.ends = ends;
         this.checkTopic = checkTopic;
         this.confirmed = confirmed;
-        this.pushedAsOfMs = pushedAsOfMs;
+        this.restored = restored;
     }
 
     /** Also takes the consumer to the beginning of the partitions that have no offset. */
@@ -152,13 +153,19 @@ final class Group {
         Map<TopicPartition, Start> starts = new HashMap<>();
         consumer.committed(partitions).forEach((source, commit) -> {
             if (commit != null) {
-                starts.put(source, new Start(commit, true, own(source, Note.parse(source, commit.metadata()))));
+                starts.put(source, new Start(commit, true, own(source, commit.offset(), Note.parse(source, commit.metadata()))));
             }
         });
         return starts;
     }
 
-    private Note own(TopicPartition source, Note note) {
+    /** All messages before the offset were saved by then. Without a batch of its own, the feed found them so when it ran. */
+    private static long fedUntilMs(Note note, Origin origin) {
+        long knownMs = origin.wroteMs() > 0 ? origin.wroteMs() : note.ranAtMs();
+        return knownMs > 0 ? knownMs : Long.MAX_VALUE;
+    }
+
+    private Note own(TopicPartition source, long offset, Note note) {
         Origin origin = note.origin();
         if (origin == null || origin.ends().equals(ends)) {
             return note;
@@ -169,14 +176,19 @@ final class Group {
                     + ends.dataset() + " a group.id of its own";
         } else if (!origin.ends().topicId().equals(ends.topicId())) {
             cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
-        } else if (pushedAsOfMs > 0 && note.ranAtMs() > pushedAsOfMs) {
-            cause = "an earlier dataset named " + ends.dataset() + ", which it fed until at least "
-                    + Instant.ofEpochMilli(note.ranAtMs()) + ". This one's rows are as of "
-                    + Instant.ofEpochMilli(pushedAsOfMs) + ", and would lack the messages between. With Kafka's tools,"
-                    + " set the group's offsets to where it stood then, or to where they are if none came";
+        } else if (offset > 0 && (restored.getDatasetId() != origin.ends().datasetId() || restored.getBeforeMs() == 0)) {
+            cause = "an earlier dataset named " + ends.dataset() + ", and nothing shows that this one has the messages"
+                    + " before offset " + offset + ". Only a .backup or an Avro export of that dataset can, if it is"
+                    + " pushed without --as-of. With Kafka's tools, set the group's offsets to the first messages that"
+                    + " the rows lack, even if that is where they are";
+        } else if (offset > 0 && fedUntilMs(note, origin) >= restored.getBeforeMs()) {
+            cause = "an earlier dataset named " + ends.dataset() + ", which it may have fed after "
+                    + Instant.ofEpochMilli(restored.getBeforeMs()) + ". This one is sure to have only what was saved"
+                    + " before, and could lack messages. With Kafka's tools, set the group's offsets to where it stood"
+                    + " then, or to where they are if none came";
         } else if (!confirmed) {
-            cause = "an earlier dataset named " + ends.dataset() + ". If this one was restored with all that the"
-                    + " group has read, run once with --confirm. Otherwise set its offsets with Kafka's tools";
+            cause = "an earlier dataset named " + ends.dataset() + ". This one was restored with all that the"
+                    + " group has saved. To go on from there, run once with --confirm. Otherwise set its offsets with Kafka's tools";
         } else {
             return new Note(null, note.caughtUpMs(), null);
         }

@@ -136,7 +136,9 @@ public final class Ingest {
                         ends,
                         topic::requireSameId,
                         options.confirm,
-                        States.currentVersion(dataset).getAsOfMs()),
+                        States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                                .orElse(Push.getDefaultInstance())
+                                .getRestoredWrites()),
                 new TopicFeed.Settings(
                         options.topic,
                         topic.sourceName(),

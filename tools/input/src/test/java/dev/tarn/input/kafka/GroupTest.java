@@ -3,12 +3,14 @@ package dev.tarn.input.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.proto.SavedWrites;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,25 +18,43 @@ class GroupTest {
     private static final TopicPartition SOURCE = new TopicPartition("t", 0);
 
     @ParameterizedTest
-    @ValueSource(strings = {"caught up 5000", "caught up 1000 writing to 300 from 5000 until 25000"})
+    @ValueSource(
+            strings = {
+                "caught up 5000",
+                "caught up 1000 writing to 300 from 5000 until 25000",
+                "wrote 5000 caught up 1000",
+                "wrote 5000 caught up 9000"
+            })
     void aConfirmedGroupGoesOnOnlyOverABackupFromAfterItsLastWork(String progress) {
-        try (MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none")) {
-            consumer.assign(List.of(SOURCE));
-            consumer.commitSync(
-                    Map.of(SOURCE, new OffsetAndMetadata(200, "tarn-3 dataset d 1 topic id of 1 pass 1 " + progress)));
-
-            assertThat(start(consumer, 6_000)).isEqualTo(200);
-            assertThat(start(consumer, 0)).as("of an unknown age").isEqualTo(200);
-            assertThatThrownBy(() -> start(consumer, 4_000))
-                    .hasMessageContainingAll("1970-01-01T00:00:04Z", "1970-01-01T00:00:05Z");
-        }
+        assertThat(start(200, progress, backup(1, 6_000))).isEqualTo(200);
+        assertThatThrownBy(() -> start(200, progress, backup(1, 4_000)))
+                .hasMessageContaining("fed after 1970-01-01T00:00:04Z");
     }
 
-    private static long start(MockConsumer<byte[], byte[]> consumer, long pushedAsOfMs) {
-        return new Group(consumer, "t", new Note.Ends("d", 2, "id"), () -> {}, true, pushedAsOfMs)
-                .starts(Set.of(SOURCE))
-                .get(SOURCE)
-                .position()
-                .offset();
+    @Test
+    void aConfirmedGroupPassesNoMessageWithoutAProof() {
+        for (SavedWrites restored : List.of(SavedWrites.getDefaultInstance(), backup(1, 0), backup(3, 6_000))) {
+            assertThatThrownBy(() -> start(200, "wrote 5000 caught up 5000", restored))
+                    .hasMessageContaining("nothing shows");
+            assertThat(start(0, "caught up 5000", restored)).isZero();
+        }
+        assertThatThrownBy(() -> start(200, "caught up 0", backup(1, 6_000))).hasMessageContaining("fed after");
+    }
+
+    private static SavedWrites backup(long datasetId, long beforeMs) {
+        return SavedWrites.newBuilder().setDatasetId(datasetId).setBeforeMs(beforeMs).build();
+    }
+
+    private static long start(long offset, String progress, SavedWrites restored) {
+        try (MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none")) {
+            consumer.assign(List.of(SOURCE));
+            consumer.commitSync(Map.of(
+                    SOURCE, new OffsetAndMetadata(offset, "tarn-3 dataset d 1 topic id of 1 pass 1 " + progress)));
+            return new Group(consumer, "t", new Note.Ends("d", 2, "id"), () -> {}, true, restored)
+                    .starts(Set.of(SOURCE))
+                    .get(SOURCE)
+                    .position()
+                    .offset();
+        }
     }
 }

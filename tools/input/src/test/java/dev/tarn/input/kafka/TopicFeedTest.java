@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.tarn.client.Write;
 import dev.tarn.known.KnownBug;
 import dev.tarn.proto.FieldUpdates;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -297,7 +298,7 @@ class TopicFeedTest {
             void mayCrash() {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         do {
@@ -322,7 +323,7 @@ class TopicFeedTest {
             public void checkHole(TopicPartition source, long ageMs) {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
+        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         Map<TopicPartition, Long> ends = Maps.transformValues(ENDS, end -> end + 5);
@@ -521,7 +522,7 @@ class TopicFeedTest {
             while (true) {
                 try {
                     Member member = new Member();
-                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, 0);
+                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
                     // Each poll makes a batch.
                     TopicFeed feed = new TopicFeed(
                             member,
