@@ -43,7 +43,8 @@ public final class ExportMark {
     static Optional<Exported> read(InputFile file) {
         return switch (file.format()) {
             case AVRO -> readAvro(file);
-            case JSON_LINES -> startsWithMarkedLine(file) ? Optional.of(Exported.getDefaultInstance()) : Optional.empty();
+            case JSON_LINES ->
+                startsWithMarkedLine(file) ? Optional.of(Exported.getDefaultInstance()) : Optional.empty();
             case EMPTY, PARQUET, CSV -> Optional.empty();
         };
     }

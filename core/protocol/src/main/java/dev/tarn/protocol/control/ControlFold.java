@@ -66,6 +66,7 @@ public final class ControlFold {
                         MemberRules.found(next, offset, record.getFound());
                         raise(next, record.getFormat());
                         DurationKeys.settle(next, record.getFound());
+                        PushRules.markRunningAsOfFirstFormat(next);
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());

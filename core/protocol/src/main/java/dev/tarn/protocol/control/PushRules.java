@@ -172,6 +172,21 @@ final class PushRules {
         return begin.getResolvedAsOfMs();
     }
 
+    /** For the record that ends format 1. A push that has ended is known by its last touch, but these may be touched again. */
+    static void markRunningAsOfFirstFormat(ClusterState.Builder state) {
+        // Release 0.2.0 folds the records of format 2 as well, and marks nothing.
+        if (!States.inFormat(state, 3)) {
+            return;
+        }
+        state.build().getDatasetsMap().forEach((name, dataset) -> {
+            Dataset.Builder marked = dataset.toBuilder();
+            marked.getPushesBuilderList().stream()
+                    .filter(push -> States.running(push.build()))
+                    .forEach(push -> push.setEventsUnknownBeforeMs(push.getAsOfMs()));
+            state.putDatasets(name, marked.build());
+        });
+    }
+
     static void touch(Dataset.Builder dataset, long offset, long pushId) {
         Push push = notAborted(dataset, pushId);
         if (push.getStage() == Push.Stage.WRITING) {

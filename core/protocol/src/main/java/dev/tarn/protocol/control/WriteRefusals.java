@@ -32,18 +32,19 @@ public final class WriteRefusals {
 
     /**
      * The same for an add or an append of an event at this time. Format 1 didn't record whether a push was as of a time,
-     * and so has the earlier events, or as of now. Either guess could give a wrong sum.
+     * and so has the earlier events, or as of now. Either guess could give a wrong sum, in any push that may yet be served.
      */
     public static Optional<TarnException> ofEvent(ClusterState state, String name, long eventMs) {
-        return States.dataset(state, name)
-                .flatMap(dataset -> eventsUnknownBeforeMs(
-                        state, dataset, States.currentVersion(dataset).getPushId()))
+        return States.dataset(state, name).stream()
+                .flatMap(dataset -> States.neededPushes(dataset).stream()
+                        .flatMap(push -> eventsUnknownBeforeMs(state, dataset, push.getId()).stream()))
+                .max(Long::compare)
                 .filter(ms -> eventMs < ms)
                 .map(ms -> TarnException.remote(
                         ErrorCode.CONFLICT,
                         "Dataset " + name + " was pushed by release 0.1.0, which didn't record whether the push has the"
                                 + " events before " + Instant.ofEpochMilli(ms)
-                                + ". Push it again first, or"
+                                + ". Push it again until no such version is kept, or"
                                 + " leave the event time out of a write that should count"));
     }
 

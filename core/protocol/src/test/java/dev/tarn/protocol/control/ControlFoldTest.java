@@ -3,6 +3,7 @@ package dev.tarn.protocol.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AbortPush;
 import dev.tarn.proto.Activate;
 import dev.tarn.proto.BeginPush;
@@ -72,7 +73,7 @@ class ControlFoldTest {
     }
 
     @Test
-    void eventsThatAPushOfTheFirstFormatMayHaveAreRefusedUntilTheNext() {
+    void eventsThatAPushOfTheFirstFormatMayHaveAreRefusedWhileItIsKept() {
         run(begin(1, 100, 10));
         finish(1);
         Found.Builder found = Found.newBuilder().setLogId(1);
@@ -84,6 +85,11 @@ class ControlFoldTest {
 
         run(begin(2, 200, 20));
         finish(2);
+        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+                .as("while a rollback could serve it")
+                .isPresent();
+        run(begin(4, 250, 25));
+        finish(4);
         assertThat(WriteRefusals.ofEvent(state, "people", 99)).isEmpty();
 
         state = state.toBuilder().setRaisedFormat(3).build();
@@ -94,6 +100,33 @@ class ControlFoldTest {
         assertThat(WriteRefusals.ofEvent(state, "people", 99))
                 .as("after a restore of such a push")
                 .isPresent();
+        assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
+    }
+
+    @Test
+    void eventsAreRefusedForAPushThatRunsAcrossTheUpgrade() {
+        assertRefusesEventsOfAPushAcross(ControlFold.FORMAT);
+    }
+
+    @Test
+    @KnownBug(value = "W96", failsWith = "an event that the push may have")
+    void eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat() {
+        assertRefusesEventsOfAPushAcross(2);
+    }
+
+    private void assertRefusesEventsOfAPushAcross(int format) {
+        run(begin(1, 100, 10));
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build(), format));
+        run(command().setTouchPush(1));
+        fold(ControlFold.RAISE_FORMAT);
+
+        assertThat(WriteRefusals.ofEvent(state, "people", 99))
+                .as("the refusal of an event that the push may have")
+                .isPresent();
+        finish(1);
+        assertThat(WriteRefusals.ofEvent(state, "people", 99)).isPresent();
         assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
     }
 

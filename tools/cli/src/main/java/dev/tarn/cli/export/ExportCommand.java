@@ -86,7 +86,8 @@ public final class ExportCommand extends Subcommand {
                             + " without --batch");
         }
         Dataset dataset = PushSchemas.preview(served, push.getId());
-        Exported age = age(client.admin().state(), dataset, push.getId(), push.getAsOfMs()).build();
+        Exported age = age(client.admin().state(), dataset, push.getId(), push.getAsOfMs())
+                .build();
         try (ExportFile out = new ExportFile(file, dataset, age)) {
             new BatchScan(client, dataset, out).run(push);
             long rows = out.finish(age);

@@ -153,7 +153,9 @@ final class Group {
         Map<TopicPartition, Start> starts = new HashMap<>();
         consumer.committed(partitions).forEach((source, commit) -> {
             if (commit != null) {
-                starts.put(source, new Start(commit, true, own(source, commit.offset(), Note.parse(source, commit.metadata()))));
+                starts.put(
+                        source,
+                        new Start(commit, true, own(source, commit.offset(), Note.parse(source, commit.metadata()))));
             }
         });
         return starts;
@@ -176,7 +178,8 @@ final class Group {
                     + ends.dataset() + " a group.id of its own";
         } else if (!origin.ends().topicId().equals(ends.topicId())) {
             cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
-        } else if (offset > 0 && (restored.getDatasetId() != origin.ends().datasetId() || restored.getBeforeMs() == 0)) {
+        } else if (offset > 0
+                && (restored.getDatasetId() != origin.ends().datasetId() || restored.getBeforeMs() == 0)) {
             cause = "an earlier dataset named " + ends.dataset() + ", and nothing shows that this one has the messages"
                     + " before offset " + offset + ". Only a .backup or an Avro export of that dataset can, if it is"
                     + " pushed without --as-of. With Kafka's tools, set the group's offsets to the first messages that"

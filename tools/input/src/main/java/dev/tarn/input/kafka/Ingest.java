@@ -136,7 +136,8 @@ public final class Ingest {
                         ends,
                         topic::requireSameId,
                         options.confirm,
-                        States.pushBeneath(dataset, States.currentVersion(dataset).getPushId())
+                        States.pushBeneath(
+                                        dataset, States.currentVersion(dataset).getPushId())
                                 .orElse(Push.getDefaultInstance())
                                 .getRestoredWrites()),
                 new TopicFeed.Settings(

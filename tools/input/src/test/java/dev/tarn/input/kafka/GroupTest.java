@@ -42,7 +42,10 @@ class GroupTest {
     }
 
     private static SavedWrites backup(long datasetId, long beforeMs) {
-        return SavedWrites.newBuilder().setDatasetId(datasetId).setBeforeMs(beforeMs).build();
+        return SavedWrites.newBuilder()
+                .setDatasetId(datasetId)
+                .setBeforeMs(beforeMs)
+                .build();
     }
 
     private static long start(long offset, String progress, SavedWrites restored) {

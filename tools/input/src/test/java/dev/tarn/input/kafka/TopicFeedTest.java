@@ -298,7 +298,8 @@ class TopicFeedTest {
             void mayCrash() {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
+        Group group =
+                new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         do {
@@ -323,7 +324,8 @@ class TopicFeedTest {
             public void checkHole(TopicPartition source, long ageMs) {}
         };
         World.Member member = world.new Member();
-        Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
+        Group group =
+                new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
         TopicFeed feed = new TopicFeed(
                 member, group, new TopicFeed.Settings("t", "source", "feed", false, true, false, 0), world);
         Map<TopicPartition, Long> ends = Maps.transformValues(ENDS, end -> end + 5);
@@ -522,7 +524,13 @@ class TopicFeedTest {
             while (true) {
                 try {
                     Member member = new Member();
-                    Group group = new Group(member, "t", new Note.Ends("d", 1, "id"), () -> {}, false, SavedWrites.getDefaultInstance());
+                    Group group = new Group(
+                            member,
+                            "t",
+                            new Note.Ends("d", 1, "id"),
+                            () -> {},
+                            false,
+                            SavedWrites.getDefaultInstance());
                     // Each poll makes a batch.
                     TopicFeed feed = new TopicFeed(
                             member,
