@@ -9,11 +9,28 @@
 **Fix.** It is refused if a partition's note shows that the feed ran after the current version's as-of time. The refusal names both
 times, and the runbook says how to set the offsets.
 
-**Options.** A backup can't hold the offsets: the export doesn't know the topic, and a feed moves on while it runs. The operator's
-word still decides for a file without a time, and for a feed that was behind from before the backup until it was stopped.
+**Options.** A backup can't hold the offsets: the export doesn't know the topic, and a feed moves on while it runs.
 
 **Cost.** A feed that idled after the backup is refused too, until its offsets are set.
 
 **Test.** `GroupTest`, both of whose cases failed before.
 
 **Rerun.** Its script no longer shows it, and with a backup from after the last message the feed goes on.
+
+## Where the times proved nothing
+
+**How it showed.** Read in the code. `--confirm` still passed over a file without a time, and for a feed that was behind from before the backup
+until it stopped.
+
+**Cause.** The check refused on evidence against, and passed without any. Its times were the wrong ones, too: when the feed last caught up, and
+when the export ended. An export is only sure to have what was saved before it began, less its lag.
+
+**Fix.** It now needs a proof. An export names its dataset's id and that time, by the log's clock, and the restoring push records both. The note has
+when the group last saved a batch of the partition. The ids must match, and the batch must be older. A partition at offset 0 needs no proof.
+
+**Limits.** If no log node answers, the export takes its machine's clock. Notes of release 0.2.0 name no dataset, and are taken as before.
+
+**Cost.** After a restore from JSON Lines, with `--as-of` or by `tarn write`, the offsets must be set. So too if the feed wrote in the last moment before
+the log was lost. A feed that only idled after the backup now passes. The export's mark and the push have a new field, and an export waits up to 1.5 s for log nodes.
+
+**Test.** `GroupTest` and `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked`. The former had asserted that a file of unknown age passes, and the latter restored from one.

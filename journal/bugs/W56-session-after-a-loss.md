@@ -44,3 +44,15 @@ through the batches of a dataset that has had a loss. None of that was timed. Th
 
 **Test.** `AcceptedLossTest.aServerThatHasNotHeardOfAnAcceptedLossServesNoLaterSession`, in place of the expected failure, and cases in `LostRecordsTest`,
 `ReleasesTest`, `LostOffsetsTest`, `WriteTest` and `ReadCacheTest`. All failed before. The run above now ends in `SESSION_AHEAD`, with and without halted replicas.
+
+## The order of an acceptance's records
+
+**How it showed.** Read in the code. With halted replicas, the acceptance's heartbeat came only before its control record. A replica waits there until its
+state is current, which it could be before the record existed. It would then apply later writes under the old version. And a command that
+was sent again wrote a count of losses that was one too high, which only made replicas wait for a current state.
+
+**Fix.** A heartbeat now follows the record in every case, and the count is what the fold makes of the command.
+
+**Limits.** Writers are let in once the halted replicas have heard and reported. If the controller dies just after the record, that can be before the resent command's heartbeat.
+
+**Test.** `LostRecordsCommandsTest.aHeartbeatFollowsTheRecordOfAnAcceptance` and `anAcceptanceThatIsSentAgainCountsOnce`, which failed before.

@@ -1,0 +1,18 @@
+# W96: a push that ran or was held across the upgrade from 0.1.0 counted late events twice
+
+**Found by** a tester, a model.
+
+**How it showed.** After the upgrade, an addition of an event before the push's time was saved, and its key read 10 for 5.
+
+**Cause.** The refusal of [W21](W21-upgrade-misplaces-sets.md) knew a push of format 1 by its last touch, which a running pusher moves. And it looked only at the current version.
+
+**Fix.** The record that ends format 1 marks the pushes that run or are held. A writer refuses by every push that may yet be served, those
+of kept versions too.
+
+**What has no fix.** If release 0.2.0 ended format 1, it marked nothing. A push that was touched afterward has the same fields as one as of `now` or a cut, over
+which an earlier event must count. Refusing events over all of those would stop sound writers for good.
+
+**Cost.** Such events are refused until the last version of 0.1.0 is retired, which takes two pushes by default, where it took one.
+
+**Test.** `ControlFoldTest.eventsAreRefusedForAPushThatRunsAcrossTheUpgrade` and `eventsThatAPushOfTheFirstFormatMayHaveAreRefusedWhileItIsKept`, which failed before. The latter had
+asserted that one push is enough. `eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat` is expected to fail.
