@@ -48,9 +48,25 @@ by 200 ms, and the quickest of the next two spans of 200 ms differ by at most 20
 A stall of a whole region that is within a tenth of its capacity looks the same, and then counts as distance until an answer is quicker.
 This was not run on real processes.
 
-**Left.** A route that has grown by less than 500 ms holds a client to about 128 reads at once, and one that grows more by degrees counts as a
-queue for 5 s. Lower thresholds were not tried: a busy server's own turns take up to 250 ms, so its answers leap as much, and each mistake would let
-the queue grow. A probe waits in the same queue as a read. A cure needs replies that say how long they waited at the server. The four scenarios have not been run with the fixes.
+**A smaller leap,** from 40 ms each way, now counts too. The first 200 ms of late answers are left out, as those have only come the longer way back. And it counts only
+if answers have not been late for long in the last 10 s. One simulated client at 2,000 reads a second had about 13,000 of 16,000 refused after a growth of 100 to 490 ms, and now has none.
+
+It can be mistaken. These are median times in ms, abroad at 1.5 times the capacity, after two minutes or more in which all servers stall every 3 s. About as many reads were answered in each.
+
+| Clients, and the stall | Before | Without the 10 s of calm | Now |
+|---|--:|--:|--:|
+| 2, 100 ms | 108 | 108 | 107 |
+| 2, 250 ms | 117 | 119 | 109 |
+| 5, 100 ms | 142 | 302 | 258 |
+| 5, 250 ms | 189 | 555 | 179 |
+| 12, 100 ms | 589 | 566 | 930 |
+| 12, 250 ms | 566 | 1,002 | 549 |
+
+This too was not run on real processes.
+
+**Left.** A route that has grown by 30 to 80 ms still counts as a queue. So does one that grows by less than 500 ms by degrees or beside a queue, and for 5 s one that grows more.
+A queue that the window holds level looks the same, and a probe waits in the same queue as a read. A cure needs replies that say how long they waited at the server.
+The four scenarios have not been run with the fixes.
 
 **A burst at a gateway** can get other reads of that dataset refused, and that was left as it is. By the code, a connection has one turn under way, and
 all wait in one line, so connections share what the servers can answer. The burst on record was 300 connections asking one server for 3 GB, and cost
@@ -58,4 +74,5 @@ another 3 of 68 reads. A gateway can't tell that those were one caller: a plain 
 cluster get no shares of their own either.
 
 **Test.** Three cases of `OverloadTest`, one for each row of the first table, and the two of `aRouteThatHasJustGrownLonger`, which all failed before.
-`aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` shows what is left, and is expected to fail.
+So did `aRouteThatHasGrownALittleLongerCostsABusyClientNoRead` and `aRouteThatGrowsFirstOnTheWayBackCostsNoRead`.
+`aRouteThatHasBarelyGrownCostsABusyClientNoRead` shows what is left, and is expected to fail.

@@ -23,6 +23,12 @@ final class Latency {
     /** Less than half of being late, since the way there and the way back each add their part. */
     private static final long LEAP_MS = 200;
 
+    /** Well above {@link #LEVEL_MS}, or a queue that the window holds level would pass for a route, again and again. */
+    private static final long SMALL_LEAP_MS = 40;
+
+    /** Under overload, windows that close and open make answers leap too. So a small leap counts only after a calm. */
+    private static final long CALM_MS = 10_000;
+
     /** Bounds the queue on a link that reads themselves have filled. */
     private static final long LONGEST_ROUTE_MS = 2_000;
 
@@ -35,11 +41,8 @@ final class Latency {
     private volatile long latestMs;
 
     private volatile long longerRouteMs;
-    private volatile long lateSinceMs = NEVER;
-    private volatile long lastTimelyMs;
-    // The quickest late answers.
-    private volatile long inFirstSpanMs;
-    private volatile long afterFirstSpanMs;
+    private final Lateness farLate = new Lateness(ReadWindow.JAM_WAIT_MS, LEAP_MS, 0, 0, LONGER_ROUTE_AFTER_MS);
+    private final Lateness late = new Lateness(SMALL_LEAP_MS, SMALL_LEAP_MS, SPAN_MS, CALM_MS, NEVER);
 
     Latency(boolean local) {
         usualMs = local ? 2 : 80;
@@ -61,40 +64,88 @@ final class Latency {
     /**
      * If all answers are very late, and none is shed, the way may have grown longer, which waiting won't mend. A queue
      * builds up by degrees, and after a stall it shrinks or grows. So answers that leap and then stay level show it at
-     * once, and any others after some seconds.
+     * once, and any others after some seconds. Answers that are less late show it only by such a leap.
      */
     private void followRoute(long latencyMs, long nowMs) {
         if (latencyMs < longerRouteMs) {
             longerRouteMs = latencyMs;
         }
-        if (latencyMs < distanceMs() + ReadWindow.JAM_WAIT_MS) {
-            endLateness();
-        } else if (lateSinceMs == NEVER) {
-            lastTimelyMs = latestMs;
-            inFirstSpanMs = latencyMs;
-            afterFirstSpanMs = NEVER;
-            lateSinceMs = nowMs;
-        } else if (nowMs - lateSinceMs < SPAN_MS) {
-            inFirstSpanMs = Math.min(inFirstSpanMs, latencyMs);
-        } else {
-            afterFirstSpanMs = Math.min(afterFirstSpanMs, latencyMs);
-            long quickestLateMs = Math.min(inFirstSpanMs, afterFirstSpanMs);
-            boolean leapt =
-                    quickestLateMs - lastTimelyMs >= LEAP_MS && Math.abs(afterFirstSpanMs - inFirstSpanMs) <= LEVEL_MS;
-            if (nowMs - lateSinceMs >= (leapt ? 2 * SPAN_MS : LONGER_ROUTE_AFTER_MS)) {
-                longerRouteMs = Math.min(quickestLateMs, LONGEST_ROUTE_MS);
-                endLateness();
-            }
-        }
+        farLate.record(latencyMs, nowMs);
+        late.record(latencyMs, nowMs);
     }
 
     void onShed() {
-        endLateness();
+        farLate.end();
+        late.end();
     }
 
-    private void endLateness() {
-        if (lateSinceMs != NEVER) {
-            lateSinceMs = NEVER;
+    /** A run of answers that are all late by at least so much. */
+    private final class Lateness {
+        private final long lateMs;
+        private final long leapMs;
+        private final long settleMs;
+        private final long calmMs;
+        private final long routeAfterMs;
+
+        private volatile long sinceMs = NEVER;
+        private volatile long lastTimelyMs;
+        private volatile long calmFromMs = Long.MIN_VALUE;
+        private volatile boolean afterCalm;
+        // The quickest late answers.
+        private volatile long inFirstSpanMs;
+        private volatile long afterFirstSpanMs;
+
+        /**
+         * @param settleMs the first answers have come a longer way back, but not there. Those of this long are left out
+         * @param calmMs how long no run must have outlasted that, for a leap to count
+         * @param routeAfterMs how long a run must last that didn't leap and stay level
+         */
+        Lateness(long lateMs, long leapMs, long settleMs, long calmMs, long routeAfterMs) {
+            this.calmMs = calmMs;
+            this.settleMs = settleMs;
+            this.lateMs = lateMs;
+            this.leapMs = leapMs;
+            this.routeAfterMs = routeAfterMs;
+        }
+
+        void record(long latencyMs, long nowMs) {
+            if (latencyMs < distanceMs() + lateMs) {
+                end();
+                return;
+            }
+            if (sinceMs == NEVER) {
+                lastTimelyMs = latestMs;
+                afterCalm = nowMs >= calmFromMs;
+                inFirstSpanMs = NEVER;
+                afterFirstSpanMs = NEVER;
+                sinceMs = nowMs + settleMs;
+            }
+            if (nowMs < sinceMs) {
+                return;
+            }
+            calmFromMs = nowMs + calmMs;
+            if (inFirstSpanMs == NEVER) {
+                inFirstSpanMs = latencyMs;
+                sinceMs = nowMs;
+            } else if (nowMs - sinceMs < SPAN_MS) {
+                inFirstSpanMs = Math.min(inFirstSpanMs, latencyMs);
+            } else {
+                afterFirstSpanMs = Math.min(afterFirstSpanMs, latencyMs);
+                long quickestLateMs = Math.min(inFirstSpanMs, afterFirstSpanMs);
+                boolean leapt = afterCalm
+                        && quickestLateMs - lastTimelyMs >= leapMs
+                        && Math.abs(afterFirstSpanMs - inFirstSpanMs) <= LEVEL_MS;
+                if (nowMs - sinceMs >= (leapt ? 2 * SPAN_MS : routeAfterMs)) {
+                    longerRouteMs = Math.min(quickestLateMs, LONGEST_ROUTE_MS);
+                    end();
+                }
+            }
+        }
+
+        void end() {
+            if (sinceMs != NEVER) {
+                sinceMs = NEVER;
+            }
         }
     }
 

@@ -249,10 +249,23 @@ class OverloadTest {
     }
 
     @Test
-    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
     void aRouteThatHasGrownALittleLongerCostsABusyClientNoRead() {
         cluster.await(clients.get(0).admin().setRegionDrained("east", true));
         assertRouteMayGrow(300);
+    }
+
+    @Test
+    void aRouteThatGrowsFirstOnTheWayBackCostsNoRead() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        loop.schedule(3_000 - FakeCluster.REMOTE_MS / 2, () -> cluster.nodes("").forEach(node -> node.delayMs = 150));
+        assertRouteMayGrow(300);
+    }
+
+    @Test
+    @KnownBug(value = "O11", failsWith = "the reads that were refused while all servers were idle")
+    void aRouteThatHasBarelyGrownCostsABusyClientNoRead() {
+        cluster.await(clients.get(0).admin().setRegionDrained("east", true));
+        assertRouteMayGrow(25);
     }
 
     private void assertRouteMayGrow(long byMs) {
