@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
@@ -28,6 +29,8 @@ final class Encoder {
     private static final Object OMITTED = new Object();
     /** What trying a union's branch in vain counts for, in items. */
     private static final int FAILED_BRANCH_COST = 8;
+
+    private static final Set<Schema.Type> NESTED = Set.of(Schema.Type.RECORD, Schema.Type.ARRAY, Schema.Type.MAP);
 
     private final Sink out;
     private final boolean takesQuotedIntegers;
@@ -152,13 +155,16 @@ final class Encoder {
             index = Conversion.branch(source == null ? from : source, from, union);
         } else {
             List<Misfit> refusals = new ArrayList<>();
-            if (writeFirstThatFits(union, value, refusals)) {
+            if (writeFirstThatFits(union, value, refusals, branch -> !takesOnlyRaw(branch, given, value))) {
                 return;
             }
             if (given instanceof Untyped text
                     && value instanceof JsonNode guess
                     && Untyped.mayStayText(union, guess)
-                    && writeFirstThatFits(union, text.textValue(), refusals)) {
+                    && writeFirstThatFits(union, text.textValue(), refusals, branch -> true)) {
+                return;
+            }
+            if (given instanceof Untyped text && writeRaw(branches, text, value, refusals)) {
                 return;
             }
             Set<Misfit.Unknown> unknown = new HashSet<>(inNoRecord(branches, value));
@@ -188,12 +194,38 @@ final class Encoder {
                 .toList();
     }
 
-    private boolean writeFirstThatFits(Schema union, @Nullable Object value, List<Misfit> refusals) {
+    /** Whether the branch would take the text of a binary argument for base64. */
+    private static boolean takesOnlyRaw(Schema branch, @Nullable Object given, @Nullable Object guess) {
+        return given instanceof Untyped text
+                && (Kind.of(branch) == Kind.BYTES || Kind.of(branch) == Kind.FIXED)
+                && text.as(branch).isBinary()
+                && !text.as(branch).equals(guess);
+    }
+
+    /** For a binary argument that fits no other branch. A wrong record or list is an error instead. */
+    private boolean writeRaw(List<Schema> branches, Untyped text, @Nullable Object guess, List<Misfit> refusals) {
+        if (guess instanceof JsonNode json
+                && json.isContainerNode()
+                && branches.stream().anyMatch(branch -> NESTED.contains(branch.getType()))) {
+            return false;
+        }
+        for (int i = 0; i < branches.size(); i++) {
+            Schema branch = branches.get(i);
+            if (takesOnlyRaw(branch, text, guess) && tryBranch(i, branch, text.as(branch), refusals)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean writeFirstThatFits(
+            Schema union, @Nullable Object value, List<Misfit> refusals, Predicate<Schema> allowed) {
         List<Schema> branches = union.getTypes();
         for (boolean own : new boolean[] {true, false}) {
             for (int i = 0; i < branches.size(); i++) {
                 Schema branch = branches.get(i);
                 if (own == isOwnType(union, branch, value)
+                        && allowed.test(branch)
                         && mayFit(branch, value)
                         && tryBranch(i, branch, value, refusals)) {
                     return true;

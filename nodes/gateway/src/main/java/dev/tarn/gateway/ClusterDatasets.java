@@ -14,6 +14,7 @@ import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.KeyCodec;
 import dev.tarn.security.Caller;
 import dev.tarn.status.OverviewCache;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
 record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Datasets, Catalog {
+    private static final Duration CATCH_UP = Duration.ofSeconds(10);
+
     ClusterDatasets(TarnClient client) {
         this(client, new OverviewCache(client));
     }
@@ -72,5 +75,12 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     @Override
     public Dataset known(String dataset) {
         return client.admin().state().getDatasetsOrDefault(dataset, Dataset.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<?> catchUp(long ageMs) {
+        return client.admin().stateLagMs() <= ageMs
+                ? CompletableFuture.completedFuture(null)
+                : client.admin().currentState(CATCH_UP);
     }
 }

@@ -23,4 +23,7 @@ interface Datasets {
 
     /** The dataset that is known to have this name now, or else the default instance. */
     Dataset known(String dataset);
+
+    /** Completes once {@link #known} and new reads lack no change that is older than this. Or fails: UNAVAILABLE. */
+    CompletableFuture<?> catchUp(long ageMs);
 }

@@ -43,4 +43,9 @@ record MeteredDatasets(Datasets datasets, LongConsumer fetched) implements Datas
     public Dataset known(String dataset) {
         return datasets.known(dataset);
     }
+
+    @Override
+    public CompletableFuture<?> catchUp(long ageMs) {
+        return datasets.catchUp(ageMs);
+    }
 }

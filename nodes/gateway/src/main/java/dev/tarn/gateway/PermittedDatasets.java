@@ -36,6 +36,11 @@ record PermittedDatasets(Datasets datasets, Supplier<Caller> caller) implements 
         return datasets.known(dataset);
     }
 
+    @Override
+    public CompletableFuture<?> catchUp(long ageMs) {
+        return datasets.catchUp(ageMs);
+    }
+
     private CompletableFuture<Void> require(Right right, String dataset) {
         return completedFuture(dataset).thenAccept(name -> caller.get().require(right, name));
     }

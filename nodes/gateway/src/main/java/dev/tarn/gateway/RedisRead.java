@@ -13,7 +13,6 @@ import dev.tarn.protocol.get.View;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Names;
-import dev.tarn.records.Types;
 import dev.tarn.records.ValueReader;
 import dev.tarn.records.ViewFunction;
 import java.nio.ByteBuffer;
@@ -213,14 +212,14 @@ record RedisRead(List<RedisKey> keys, @Nullable View view, Function<List<Found>,
     }
 
     private static Object unquoted(ValueReader.Cell cell) {
-        Schema type = Types.nonNull(cell.field().schema());
+        Schema type = cell.type();
         boolean binary = type.getType() == Schema.Type.BYTES || type.getType() == Schema.Type.FIXED;
         boolean shownAsText = type.getLogicalType() instanceof LogicalTypes.Decimal
                 || type.getLogicalType() instanceof LogicalTypes.Uuid;
-        if ((binary && !shownAsText) || cell.type().getType() == Schema.Type.STRING) {
+        if ((binary && !shownAsText) || type.getType() == Schema.Type.STRING) {
             return cell.bytes();
         }
-        if (NESTED.contains(cell.type().getType())) {
+        if (NESTED.contains(type.getType())) {
             return cell;
         }
         byte[] json = Json.write(cell);

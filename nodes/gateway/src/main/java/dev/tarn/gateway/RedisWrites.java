@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tarn.client.Write;
 import dev.tarn.gateway.RedisRead.Found;
+import dev.tarn.proto.Dataset;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
@@ -53,7 +54,7 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
             }
             case "MSET" -> put(command);
             case "HSET", "HMSET" -> setFields(command);
-            case "HDEL" -> clearFields(command);
+            case "HDEL" -> clearFields(command, false);
             default -> delete(command);
         };
     }
@@ -86,19 +87,45 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
 
     /**
      * The log's order decides whether there is a row to change. The read is only for the reply's count, and believes
-     * "absent" once it can't lack a write that was saved before the command came.
+     * "absent" once it can't lack a write that was saved before the command came. A name that the schema lacks is
+     * left out only once the control state can't lack such a change either.
      */
-    private CompletableFuture<Object> clearFields(RedisCommand command) {
+    private CompletableFuture<Object> clearFields(RedisCommand command, boolean caughtUp) {
         RedisKey key = RedisKey.parse(command.bytes(0));
         List<String> names =
                 command.from(1).stream().map(RedisCommand::text).distinct().toList();
         long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - command.arrivalNanos());
         return read(key, null)
                 .thenComposeAsync(
-                        found -> found.isPresent()
-                                ? clearFields(command, key, names, found.get(), ageMs)
-                                : clearFieldsOfLargeRow(key, names),
+                        found -> {
+                            Dataset seen = found.map(row -> row.result().dataset())
+                                    .orElseGet(() -> datasets.known(key.dataset()));
+                            if (!caughtUp && mayGainAny(seen, names)) {
+                                return datasets.catchUp(ageMs)
+                                        .thenComposeAsync(_ -> clearFields(command, true), eventLoop);
+                            }
+                            if (found.isEmpty()) {
+                                return clearFieldsOfLargeRow(key, names);
+                            }
+                            Found row = found.get();
+                            if (row.value() == null && row.result().lagMs() > ageMs && ageMs <= MOST_RECHECK_MS) {
+                                Executor later =
+                                        CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
+                                return completedFuture(command)
+                                        .thenComposeAsync(again -> clearFields(again, caughtUp), later);
+                            }
+                            return clearFields(key, names, row);
+                        },
                         eventLoop);
+    }
+
+    /** Whether a later schema could make a field of a name that is none. */
+    private static boolean mayGainAny(Dataset dataset, List<String> names) {
+        DatasetCodec codec = DatasetCodec.of(dataset);
+        return !codec.isBytes()
+                && (PushSchemas.newestShown(dataset) == 0
+                        || names.stream()
+                                .anyMatch(name -> Names.find(codec.schemas().newestValue(), name) == null));
     }
 
     /** Empty if it is too large to be read. */
@@ -129,13 +156,8 @@ record RedisWrites(Datasets datasets, RedisSessions sessions, Executor eventLoop
         return present.thenComposeAsync(count -> clear(key, known, count), eventLoop);
     }
 
-    private CompletableFuture<Object> clearFields(
-            RedisCommand command, RedisKey key, List<String> names, Found found, long ageMs) {
+    private CompletableFuture<Object> clearFields(RedisKey key, List<String> names, Found found) {
         boolean absent = found.value() == null;
-        if (absent && found.result().lagMs() > ageMs && ageMs <= MOST_RECHECK_MS) {
-            Executor later = CompletableFuture.delayedExecutor(RECHECK_MS, TimeUnit.MILLISECONDS, eventLoop);
-            return completedFuture(command).thenComposeAsync(this::clearFields, later);
-        }
         if (absent && (found.isBytes() || PushSchemas.newestShown(found.result().dataset()) == 0)) {
             return completedFuture(0);
         }

@@ -50,6 +50,9 @@ final class MemoryDatasets implements Datasets, Catalog {
     /** Asked once for each batch-get. */
     volatile LongSupplier version = () -> 2;
 
+    /** It shows only to a caller that catches up. */
+    volatile Runnable unheardChange = () -> {};
+
     volatile Overview overview = LargeCluster.overview(1);
 
     private final Map<String, Dataset> datasets = new ConcurrentHashMap<>(Map.of(
@@ -144,6 +147,11 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public Dataset known(String name) {
         return datasets.getOrDefault(name, Dataset.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<?> catchUp(long ageMs) {
+        return CompletableFuture.runAsync(unheardChange, soon());
     }
 
     private DatasetCodec codec(String name) {

@@ -48,6 +48,39 @@ class RedisAnswersTest {
         assertThat(gateway.redis("HLEN d:1\n")).isEqualTo(":1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"added, :1", "old added, :2"})
+    void aFieldThatTheGatewayHasNotHeardOfYetIsCleared(String names, String count) throws IOException {
+        String old = "{'name':'old','type':['null','int'],'default':null}";
+        String both = old + ",{'name':'added','type':['null','int'],'default':null}";
+        gateway.datasets.putDataset("d", old);
+        gateway.redis("HSET d:1 old 1\n");
+        gateway.datasets.setLagging(true);
+        gateway.datasets.putDataset("d", old, both);
+        gateway.redis("HSET d:1 added 7\n");
+        gateway.datasets.putDataset("d", old);
+        gateway.datasets.unheardChange = () -> {
+            gateway.datasets.putDataset("d", old, both);
+            gateway.datasets.setLagging(false);
+        };
+
+        String reply = gateway.redis("HDEL d:1 " + names + "\n");
+
+        gateway.datasets.unheardChange.run();
+        assertThat(gateway.redis("HGET d:1 added\n")).isEqualTo("$-1");
+        assertThat(reply).isEqualTo(count);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abcd, YWJjZA==", "not-base64, bm90LWJhc2U2NA==", "[1], WzFd"})
+    void bytesInAUnionAreAsTheyAre(String sent, String base64) throws IOException {
+        gateway.datasets.putDataset("d", "{'name':'v','type':['null','bytes','long'],'default':null}");
+        assertThat(gateway.redis("HSET d:1 v " + sent + "\nHGET d:1 v\nGET d:1\n"))
+                .startsWith(":1 $" + sent.length() + " " + sent + " ")
+                .contains('"' + base64 + '"');
+        assertThat(gateway.redis("HSET d:1 v 1234\nGET d:1\n")).contains("\"v\":1234");
+    }
+
     @Test
     void aRemovedFieldIsNilAsItIsLeftOutOfTheHash() throws IOException {
         String kept = "{'name':'n','type':['null','int'],'default':null}";
