@@ -10,6 +10,8 @@ import dev.tarn.proto.StoredWrite;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.batch.EntryLayout;
 import dev.tarn.store.StreamEntry.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,37 +26,52 @@ import org.slf4j.LoggerFactory;
  * Each of those parts becomes an entry at its own offset again.
  *
  * <p>The new segments get serials above all old ones, and the first is moved in last. So a crash leaves either the old
- * chain or the new one.
+ * chain or the new one. A store that only the log could make exact is rewritten too, as it may be the only copy.
  */
 final class Format1Upgrade {
     private static final Logger LOG = LoggerFactory.getLogger(Format1Upgrade.class);
     private static final byte COMPOSED = 2;
     private static final long FIRST_SERIAL = 1_000_000_000_000L;
     private static final int CHUNK_BYTES = 1 << 20;
+    private static final String INEXACT = "inexact";
     /** Each takes about 40 bytes of the heap, and several stores may be opening. */
-    private static final long MAX_WRITES = Runtime.getRuntime().maxMemory() / 400;
+    private static final long WRITES_AT_ONCE = Runtime.getRuntime().maxMemory() / 400;
 
     private final Path directory;
+    private final long writesAtOnce;
+    private final List<Path> segments = new ArrayList<>();
     private final List<Mapping> mappings = new ArrayList<>();
+    /** Those of one pass over the segments: from {@code next} on, and below {@code passEnd}. */
     private final List<Write> writes = new ArrayList<>();
 
     private StreamState state = StreamState.START;
     private boolean exact = true;
+    private long next;
+    private long passEnd = Long.MAX_VALUE;
 
     /** The entry that holds the write at an offset. */
-    private record Write(long offset, int segment, int position, int size) {}
+    private record Write(long offset, int segment, int position, int size, boolean deletes) {}
 
-    private Format1Upgrade(Path directory) {
+    private Format1Upgrade(Path directory, long writesAtOnce) {
         this.directory = directory;
+        this.writesAtOnce = writesAtOnce;
+    }
+
+    static boolean wasInexact(Path directory) {
+        return Files.exists(directory.resolve(INEXACT));
     }
 
     static void runIfNeeded(Path directory, int segmentBytes) {
+        runIfNeeded(directory, segmentBytes, WRITES_AT_ONCE);
+    }
+
+    static void runIfNeeded(Path directory, int segmentBytes, long writesAtOnce) {
         Disk.delete(draft(directory));
         List<Path> files = Disk.openDirectory(directory);
         Path first = StreamFiles.newestByFrom(files).get(0L);
         if (first != null && isFormat1(first)) {
             files.stream().filter(Format1Upgrade::isFromEarlierTry).forEach(Disk::delete);
-            Format1Upgrade upgrade = new Format1Upgrade(directory);
+            Format1Upgrade upgrade = new Format1Upgrade(directory, writesAtOnce);
             try {
                 upgrade.run(segmentBytes);
             } finally {
@@ -83,12 +100,19 @@ final class Format1Upgrade {
         Map<Long, Path> chain = StreamFiles.newestByFrom(Disk.openDirectory(directory));
         Path first = chain.get(0L);
         for (Path file = chain.remove(0L); file != null; file = chain.remove(state.position())) {
-            read(file);
+            long bytes = read(file, segments.size());
+            if (bytes > 0) {
+                segments.add(file);
+                mappings.add(new Mapping(file, bytes));
+            }
         }
-        if (first != null && !(exact && state.complete())) {
-            LOG.warn("{} can't be rewritten exactly, so its stream will be fetched again", directory);
+        if (first != null && !state.complete()) {
+            LOG.warn("{} was only partly copied, so its stream will be fetched again", directory);
             Disk.delete(first);
             return;
+        }
+        if (!exact) {
+            noteInexact();
         }
         try (StreamStore store = StreamStore.openUpTo(draft(directory), segmentBytes, Long.MAX_VALUE)) {
             write(store);
@@ -101,25 +125,31 @@ final class Format1Upgrade {
         LOG.info("{} is now in format {}", directory, FeedChunk.FORMAT);
     }
 
-    private void read(Path path) {
+    private void noteInexact() {
+        LOG.warn("{} can't be rewritten exactly, so its stream will be fetched again if the log has it", directory);
+        Path note = directory.resolve(INEXACT);
+        try {
+            Files.write(note, new byte[0]);
+        } catch (IOException e) {
+            throw Failures.io("write", note, e);
+        }
+        Disk.sync(directory);
+    }
+
+    /** Returns the size of what is intact. */
+    private long read(Path path, int segment) {
         FrameFile file = new FrameFile(path, state.position());
         file.recover((frame, position) -> {
             FeedChunk chunk = new FeedChunk(frame);
-            chunk.visit((start, size) -> note(chunk.bytes(), start, Math.toIntExact(position + start), size));
+            chunk.visit((start, size) -> note(chunk.bytes(), start, segment, Math.toIntExact(position + start), size));
             state = state.then(chunk.end());
         });
-        if (file.size() > 0) {
-            mappings.add(new Mapping(path, file.size()));
-        }
+        return file.size();
     }
 
-    private void note(byte[] bytes, int entry, int position, int size) {
-        exact &= writes.size() < MAX_WRITES;
-        if (!exact) {
-            return;
-        }
+    private void note(byte[] bytes, int entry, int segment, int position, int size) {
         if (bytes[entry + EntryLayout.KIND_AT] != COMPOSED) {
-            writes.add(new Write(StreamLayout.offset(bytes, entry), mappings.size(), position, size));
+            keep(new Write(StreamLayout.offset(bytes, entry), segment, position, size, false));
             return;
         }
         ComposedValue composed = composed(bytes, entry);
@@ -127,28 +157,76 @@ final class Format1Upgrade {
         exact &= size <= StreamLayout.ENTRY.maxValueBytes() - Limits.LOG_RECORD_BYTES
                 && !(composed.hasExpiresAtMs() && composed.hasDelete());
         if (composed.hasPut() || composed.hasDelete()) {
-            writes.add(new Write(composed.getWholeOffset(), mappings.size(), position, size));
+            keep(new Write(composed.getWholeOffset(), segment, position, size, composed.hasDelete()));
         }
         composed.getUpdatesList()
-                .forEach(update -> writes.add(new Write(update.getOffset(), mappings.size(), position, size)));
+                .forEach(update -> keep(new Write(update.getOffset(), segment, position, size, false)));
+    }
+
+    /** When there are too many, the later half is left for another pass. */
+    private void keep(Write write) {
+        if (write.offset() >= next && write.offset() < passEnd) {
+            writes.add(write);
+        }
+        if (writes.size() > writesAtOnce) {
+            sort();
+            int kept = (int) (writesAtOnce / 2);
+            if (writes.size() > kept) {
+                passEnd = writes.get(kept).offset();
+                writes.subList(kept, writes.size()).clear();
+            }
+        }
+    }
+
+    /** Of the entries that hold a write, the first has most of its fields. But an expiry has taken the last write's offset. */
+    private void sort() {
+        writes.sort(Comparator.comparingLong(Write::offset).thenComparing(write -> !write.deletes()));
+        int distinct = 0;
+        for (int i = 0; i < writes.size(); i++) {
+            if (distinct == 0
+                    || writes.get(i).offset() != writes.get(distinct - 1).offset()) {
+                writes.set(distinct++, writes.get(i));
+            }
+        }
+        writes.subList(distinct, writes.size()).clear();
     }
 
     private void write(StreamStore store) {
-        writes.sort(Comparator.comparingLong(Write::offset));
+        StreamState end = state;
         FeedChunkBuilder chunk = new FeedChunkBuilder(0);
-        long next = state.trim();
-        for (Write write : writes) {
-            if (write.offset() >= next) {
-                if (chunk.size() >= CHUNK_BYTES) {
-                    // A replica that copies up to here lacks fields that were set again later.
-                    store.apply(chunk.finishDerived(next, state.position()));
-                    chunk = new FeedChunkBuilder(next);
+        next = end.trim();
+        do {
+            sort();
+            for (Write write : writes) {
+                if (write.offset() >= next) {
+                    if (chunk.size() >= CHUNK_BYTES) {
+                        // A replica that copies up to here lacks fields that were set again later.
+                        store.apply(chunk.finishDerived(next, end.position()));
+                        chunk = new FeedChunkBuilder(next);
+                    }
+                    add(write, chunk);
+                    next = write.offset() + 1;
                 }
-                add(write, chunk);
-                next = write.offset() + 1;
             }
+        } while (readAgain(end));
+        store.apply(chunk.finish(end));
+    }
+
+    /** False if no write was left for another pass. */
+    private boolean readAgain(StreamState end) {
+        if (passEnd == Long.MAX_VALUE) {
+            return false;
         }
-        store.apply(chunk.finish(state));
+        writes.clear();
+        passEnd = Long.MAX_VALUE;
+        state = StreamState.START;
+        for (int segment = 0; segment < segments.size(); segment++) {
+            read(segments.get(segment), segment);
+        }
+        if (state.position() != end.position()) {
+            throw Failures.damaged(directory);
+        }
+        return true;
     }
 
     private void add(Write write, FeedChunkBuilder chunk) {

@@ -20,12 +20,18 @@ final class StreamFiles {
     private static final Logger LOG = LoggerFactory.getLogger(StreamFiles.class);
 
     private final Path directory;
+    private final boolean inexact;
     private final AtomicLong lastSerial = new AtomicLong();
 
     record Recovered(StreamTable table, StreamState state) {}
 
     StreamFiles(Path directory) {
         this.directory = directory;
+        inexact = Format1Upgrade.wasInexact(directory);
+    }
+
+    boolean inexact() {
+        return inexact;
     }
 
     Path directory() {

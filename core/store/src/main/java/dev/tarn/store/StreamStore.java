@@ -93,6 +93,11 @@ public final class StreamStore implements AutoCloseable {
         return state;
     }
 
+    /** Whether it was rewritten from format 1, and may differ from what the log's records give. */
+    public boolean wasRewrittenInexactly() {
+        return files.inexact();
+    }
+
     /** Whether it has since taken a chunk that lacks writes, which compaction dropped. Ask after a look-up. */
     public boolean hasHadGapsSince(StreamState earlier) {
         return completeAt > earlier.position();

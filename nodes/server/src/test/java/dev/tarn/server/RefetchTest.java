@@ -1,10 +1,13 @@
 package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.store.FeedChunkBuilder;
@@ -166,6 +169,38 @@ class RefetchTest {
         c.setLogAway(false);
         rig.awaitServing("c");
         assertThat(c.bytes(0, KEY)).isEqualTo(rig.server("a").bytes(0, KEY));
+    }
+
+    @Test
+    void norOneThatWasRewrittenInexactly() throws IOException {
+        set(1, "y");
+        rig.loop.runFor(10_000);
+        TestServer c = rig.server("c");
+        asAnEarlierReleaseLeftIt(c);
+        Files.createFile(streamDir(c).resolve("inexact"));
+        c.start();
+        rig.awaitServing("c");
+        assertThat(c.bytes(0, KEY)).isEqualTo(rig.server("a").bytes(0, KEY));
+    }
+
+    @Test
+    void aReplicaThatHasNoneOfItsStreamYetGivesNoExport() throws IOException {
+        rig.change(dataset -> dataset.setStreamed(true));
+        rig.loop.runFor(10_000);
+        rig.replicas().forEach(TestServer::stop);
+        TestServer a = rig.server("a");
+        MoreFiles.deleteRecursively(streamDir(a), RecursiveDeleteOption.ALLOW_INSECURE);
+        a.setLogAway(true);
+        a.start();
+        rig.loop.runFor(3_000);
+        Call scan = Call.newBuilder()
+                .setScanRows(ScanRows.newBuilder().setDatasetId(Rig.DATASET))
+                .build();
+        assertThatThrownBy(() -> rig.await(a.receive(scan))).hasMessageContaining("doesn't hold version 0 whole");
+
+        a.setLogAway(false);
+        rig.awaitServing("a");
+        assertThat(rig.await(a.receive(scan)).getRowPage().getPosition()).isPositive();
     }
 
     private void assertRestartKeepsStore(TestServer server) throws IOException {

@@ -110,7 +110,9 @@ final class Refetch {
     private boolean mayLackWrites(int firstFormat) {
         Dataset dataset = replica.dataset();
         return !isEmpty(replica.stream())
-                && (firstFormat >= 3 || (dataset.getSchemasCount() > 1 && hasSets(replica.stream(), dataset)));
+                && (firstFormat >= 3
+                        || replica.stream().wasRewrittenInexactly()
+                        || (dataset.getSchemasCount() > 1 && hasSets(replica.stream(), dataset)));
     }
 
     private void feed() {

@@ -92,6 +92,7 @@ final class RowScans {
         StreamState stream = replica.stream().state();
         if (version == null
                 || (replica.predatesLoss() && replica.host().logLost().get().isEmpty() && !replica.halted())
+                || (replica.blank() && !replica.view().caughtUp())
                 || !stream.complete()
                 || stream.trim() > version.cut()
                 || replica.position() < version.minPosition()) {

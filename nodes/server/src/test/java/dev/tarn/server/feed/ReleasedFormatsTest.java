@@ -23,6 +23,7 @@ import dev.tarn.server.work.Resources.Sizes;
 import dev.tarn.store.Base;
 import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup.ColdPagePolicy;
+import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,11 +100,17 @@ class ReleasedFormatsTest {
     }
 
     @Test
-    void aStoreThatTookAnExpiryForADeleteIsFetchedAgain() throws IOException {
+    void aStoreThatTookAnExpiryForADeleteIsKeptUntilItIsFetchedAgain() throws IOException {
         Path stream = dir.resolve("server/replicas/%016x-0/stream"
                 .formatted(copyUpdates("expired").getId()));
-        try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES)) {
-            assertThat(store.state().position()).isZero();
+        for (int start = 0; start < 2; start++) {
+            try (StreamStore store = StreamStore.open(stream, SEGMENT_BYTES)) {
+                assertThat(store.wasRewrittenInexactly()).isTrue();
+                assertThat(store.readFeed(0, SEGMENT_BYTES).entries())
+                        .as("the first set has expired")
+                        .map(StreamEntry::kind)
+                        .containsExactly(StreamEntry.Kind.DELETE, StreamEntry.Kind.UPDATE);
+            }
         }
     }
 
