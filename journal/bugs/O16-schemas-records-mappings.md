@@ -31,12 +31,24 @@ and stopped the replica; and an order in a dataset without one failed every expo
 first form's four seeds failed. `HaltTest` shows what an unexpected exception does: the replica halts, says why, and serves its files
 with an honest lag.
 
-**Sound writes** could outgrow an entry too, which is [H84](H84-long-names-stop-a-partition.md). Such a key still doesn't fit a checkpoint, whose
-entries hold 16 MiB: it took 23 MB with 7,520 lists of the longest names. By the code, so would a few lists of 100,000 items whose writers' schemas
-alternate. Naming each field once needs a new format of deltas and checkpoints, which was not tried. `GrownRowsTest.thoseFitInACheckpoint` is expected to fail.
+**Sound writes** could outgrow an entry too, which is [H84](H84-long-names-stop-a-partition.md).
 
 **Why the halt stays.** Skipping a saved write because of a bug would lose it, and replicas of two releases might not skip alike.
 The way out is a release that mends the bug.
+
+## A key's delta didn't fit a checkpoint
+
+**How it showed.** A checkpoint's entries hold 16 MiB, and a key with 7,520 lists of the longest names took 23 MB. By the code, so would a few lists of 100,000
+items whose writers' schemas alternate. Each of the dataset's checkpoints then failed. It was shown on stores, and not on a cluster.
+
+**Fix.** Such a delta is kept in parts, as large values are, and its entry only lists them. Its runs of items stay joined, so that it is no larger than it was among the deltas.
+
+**Options.** Naming each field once would change the format of all deltas, and only move the limit.
+
+**Cost.** A new field of `Delta`, in checkpoints that could not be written before. The entry claims a row of 2 GiB, so that an embedded reader of 0.2.0 refuses
+the key and doesn't misread it. That was read in its code, and not run.
+
+**Test.** `GrownRowsTest.thoseFitInACheckpoint`, which was expected to fail. It now also reads the row from the checkpoint, and appends to it.
 
 ## A log node died at the limit of mappings
 

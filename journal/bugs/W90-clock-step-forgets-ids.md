@@ -31,4 +31,4 @@ together hold 720 MB. A step comes a round later. `ClockReport` has two new fiel
 recorded, and `StrandedIdsTest`. The first used to ask that the time not step, and now asks what becomes of the repeat.
 
 **Rerun.** On a local cluster whose three log nodes' clocks went forward an hour, 315 additions were each repeated after 16 s, and each counted once in all regions. 34 repeats were refused,
-10 of those as unknown since the producer had tried them again. No first write was refused, and the slowest write took 0.7 s. That is one run.
+10 of those as unknown since the producer had tried them again. No first write was refused, and the slowest write took 0.7 s. Without the fix, 23 of 262 counted twice. That is one run of each.

@@ -35,6 +35,7 @@ final class RestoredDeltas {
     static void validate(Delta delta, DatasetCodec codec) {
         require(delta.getHidesBase() || !delta.hasRow());
         require(codec.isOrdered() || !(delta.hasOrder() || delta.hasDeletedOrder()));
+        require(delta.getPiecesCount() == 0);
         requireKnownFields(delta);
         delta.getSchemaIdsList().forEach(codec.schemas()::value);
         List<StreamRecord> writes = asWrites(delta);

@@ -1,11 +1,13 @@
 package dev.tarn.server.delta;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Delta;
 import dev.tarn.proto.FieldChange;
 import dev.tarn.proto.FieldValue;
 import dev.tarn.proto.Part;
 import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.batch.PackedValues;
 import dev.tarn.records.DatasetCodec;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica must have passed that position to serve it. It blocks, and is for one thread at a time.
  */
 public final class CheckpointRows implements AutoCloseable {
+    private static final int PIECE_BYTES = Limits.VALUE_BYTES / 2;
+
     private final Layers snapshot;
     private final long mark;
     private final long cut;
@@ -118,10 +122,26 @@ public final class CheckpointRows implements AutoCloseable {
         if (holdsData || hidesRow || found.hasOrder() || found.getOffset() >= cut) {
             output.accept(
                     key,
-                    Checkpoint.deltaValue(
-                            mark,
-                            renumber(key, withPlainRuns(key, stamped.build())).toByteString()));
+                    Checkpoint.deltaValue(mark, fitted(key, stamped.build()).toByteString()));
         }
+    }
+
+    private Delta fitted(byte[] key, Delta delta) {
+        Delta plain = renumber(key, withPlainRuns(key, delta));
+        if (plain.getSerializedSize() <= Limits.VALUE_BYTES - Long.BYTES) {
+            return plain;
+        }
+        // The runs stay joined, or the key's next update might not fit an entry of the deltas.
+        parts.clear();
+        ByteString whole = renumber(key, delta).toByteString();
+        // Readers of release 0.2.0 know no pieces. For this row they refuse the key as too large, until it is replaced.
+        Delta.Builder standIn =
+                delta.toBuilder().clearChanges().setRow(Part.newBuilder().setSize(Integer.MAX_VALUE));
+        for (int from = 0; from < whole.size(); from += PIECE_BYTES) {
+            ByteString piece = whole.substring(from, Math.min(whole.size(), from + PIECE_BYTES));
+            standIn.addPieces(setApart(key, StoredWrites.inline(piece)));
+        }
+        return standIn.build();
     }
 
     /** Readers of release 0.2.0 know no part of several runs. */
@@ -136,14 +156,13 @@ public final class CheckpointRows implements AutoCloseable {
 
     private Delta renumber(byte[] key, Delta delta) {
         InlineRoom room = new InlineRoom(inlineBytes);
-        return Deltas.mapParts(delta, part -> {
-            if (part.hasInline() && room.take(part)) {
-                return part;
-            }
-            int number = parts.size();
-            parts.add(new PendingPart(key, number, part));
-            return part.toBuilder().setNumber(number).setOffset(-1).build();
-        });
+        return Deltas.mapParts(delta, part -> part.hasInline() && room.take(part) ? part : setApart(key, part));
+    }
+
+    private Part setApart(byte[] key, Part part) {
+        int number = parts.size();
+        parts.add(new PendingPart(key, number, part));
+        return part.toBuilder().setNumber(number).setOffset(-1).build();
     }
 
     @Override

@@ -153,6 +153,13 @@ public final class RowReader {
         boolean coded = entry.kind() == Kind.PUT && entry.offset() < 0;
         Delta delta = StoredWrites.delta(
                 coded ? new StreamEntry(entry.key(), -1, Kind.PUT, streamForm(entry.value())) : entry);
+        if (delta.getPiecesCount() > 0) {
+            delta = StoredWrites.parse(
+                    Delta.parser(),
+                    ByteString.copyFrom(delta.getPiecesList().stream()
+                            .map(piece -> loadFromCheckpoint(entry.key(), piece))
+                            .toList()));
+        }
         return entry.offset() < 0 ? Deltas.completed(delta) : delta;
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import dev.tarn.known.KnownBug;
 import dev.tarn.log.LogRecord;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
@@ -22,11 +21,14 @@ import dev.tarn.server.delta.DeltaStore;
 import dev.tarn.server.delta.Layers.Beneath;
 import dev.tarn.server.delta.RowReader;
 import dev.tarn.server.work.Resources.Sizes;
+import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
 import dev.tarn.store.Lookup;
 import dev.tarn.store.Lookup.ColdPagePolicy;
 import dev.tarn.store.StreamEntry;
 import dev.tarn.store.StreamStore;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GrownRowsTest {
     private static final byte[] KEY = "key".getBytes(UTF_8);
     private static final int FIELDS_PER_SCHEMA = 25_000;
+    private static final long MARK = 7;
 
     @TempDir
     Path dir;
@@ -93,10 +96,32 @@ class GrownRowsTest {
     }
 
     @Test
-    @KnownBug(value = "O16", failsWith = "the checkpoint's largest value")
     void thoseFitInACheckpoint() {
         setAndAppendToLongNames(1);
-        assertFitsInACheckpoint();
+        List<byte[][]> rows = assertFitsInACheckpoint();
+
+        String list = longNames(4).getLast();
+        writer.detach(deltas);
+        deltas.close();
+        try (Base base = BareReplica.sealedBase(dir.resolve("checkpoint"), rows)) {
+            Beneath beneath =
+                    new Beneath(null, new Checkpoint(base, MARK), stream.state().position(), Long.MIN_VALUE);
+            deltas = DeltaStore.open(dir.resolve("later-deltas"), stream, beneath, Sizes.DEFAULT);
+            BareReplica.attach(writer, deltas);
+            assertThat(items(list)).containsExactly("x");
+
+            FieldUpdates more = codec.updates().items(Map.of(list, List.of("y")));
+            write(4, StreamRecord.newBuilder().setAppend(more).setKeepLast(100));
+            assertThat(items(list)).containsExactly("x", "y");
+        }
+    }
+
+    private List<String> items(String list) {
+        byte[] row = new RowReader(deltas.layers(), codec, ColdPagePolicy.MAP)
+                .read(KEY)
+                .value();
+        return ((List<?>) codec.values().toRecord(row).get(list))
+                .stream().map(Object::toString).toList();
     }
 
     @Test
@@ -105,16 +130,19 @@ class GrownRowsTest {
         assertFitsInACheckpoint();
     }
 
-    private void assertFitsInACheckpoint() {
-        IntSummaryStatistics sizes = new IntSummaryStatistics();
+    private List<byte[][]> assertFitsInACheckpoint() {
+        List<byte[][]> stored = new ArrayList<>();
 
         try (CheckpointRows rows =
-                writer.checkpoint(deltas.layers(), 7, stream.state().position(), Sizes.DEFAULT)) {
-            while (rows.step((_, value) -> sizes.accept(value.length))) {}
+                writer.checkpoint(deltas.layers(), MARK, stream.state().position(), Sizes.DEFAULT)) {
+            while (rows.step((key, value) -> stored.add(new byte[][] {key, value}))) {}
         }
 
+        IntSummaryStatistics sizes =
+                stored.stream().mapToInt(row -> row[1].length).summaryStatistics();
         assertThat(sizes.getCount()).isPositive();
         assertThat(sizes.getMax()).as("the checkpoint's largest value").isLessThanOrEqualTo(Limits.VALUE_BYTES);
+        return stored;
     }
 
     @Test
