@@ -9,6 +9,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
+import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Schemas;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.avro.Schema;
 
 /**
@@ -30,19 +32,30 @@ public final class SchemaPlan {
 
     /** Refuses a schema that doesn't fit the dataset, with the name that the map gives for its origin. */
     public SchemaPlan(Dataset dataset, Map<Schema, String> inputs) {
+        this(dataset, inputs, false);
+    }
+
+    /** For streamed writes. Only rules that make a field of each column add any. */
+    public static SchemaPlan forWrites(Dataset dataset, WriteRules rules, Supplier<Map<Schema, String>> inputs) {
+        return new SchemaPlan(
+                dataset, rules.hasOnlyFields() ? inputs.get() : Map.of(), rules.mode() == WriteRules.Mode.MERGE);
+    }
+
+    private SchemaPlan(Dataset dataset, Map<Schema, String> inputs, boolean updates) {
         this.before = dataset;
         this.planned = dataset;
         this.inputs = inputs;
-        forEachInput(input -> planned = extend(planned, input));
+        forEachInput(input -> planned = extend(planned, input, updates));
     }
 
-    private Dataset extend(Dataset dataset, Schema input) {
+    private Dataset extend(Dataset dataset, Schema input, boolean updates) {
         DatasetCodec codec = DatasetCodec.of(dataset);
         Schemas schemas = codec.schemas();
-        if (codec.isBytes() || schemas.find(input).isPresent()) {
+        if (codec.isBytes()
+                || (updates ? schemas.hasColumns(input) : schemas.find(input).isPresent())) {
             return dataset;
         }
-        String text = schemas.evolve(input);
+        String text = updates ? schemas.evolveForUpdates(input) : schemas.evolve(input);
         added.add(text);
         // A push that has failed, or still runs, may have brought it already.
         int id = dataset.getSchemasList().indexOf(text) + 1;

@@ -97,9 +97,8 @@ final class StreamSink implements Sink {
     /** The dataset with the batch's columns, and without the rest of its state, which tasks don't need. */
     private dev.tarn.proto.Dataset register(TarnClient client, Dataset<Row> batch) {
         Schema columns = SparkType.row(batch.schema()).schema();
-        SchemaPlan plan = new SchemaPlan(
-                await(client.admin().describe(target.dataset())),
-                rules.hasOnlyFields() ? Map.of(columns, "The data frame") : Map.of());
+        SchemaPlan plan = SchemaPlan.forWrites(
+                await(client.admin().describe(target.dataset())), rules, () -> Map.of(columns, "The data frame"));
         plan.register(client.admin());
         return plan.dataset().toBuilder()
                 .clearPlacements()

@@ -74,7 +74,8 @@ final class Evolution {
         return distinct.toString();
     }
 
-    String evolve(Schema input) {
+    /** @param partial whether its rows only set their columns, and so may lack required ones */
+    String evolve(Schema input, boolean partial) {
         schemas.refuseBytes();
         SchemaRules.checkShape(input);
         for (String column : schemas.keyColumns()) {
@@ -88,7 +89,11 @@ final class Evolution {
         Schema next = schemas.currentId() == 0
                 ? SchemaMerger.first(input, schemas.keyColumns())
                 : SchemaMerger.merge(schemas.newestRow(), input);
-        Conversion.checkFields(input, next, schemas.keyColumns());
+        if (partial) {
+            Conversion.checkColumns(input, next, schemas.keyColumns());
+        } else {
+            Conversion.checkFields(input, next, schemas.keyColumns());
+        }
         String text = asNewest(next.toString());
         checkNext(text);
         return text;

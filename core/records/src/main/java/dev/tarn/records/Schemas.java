@@ -173,7 +173,12 @@ public final class Schemas {
      * fields, made nullable if they have no default. Throws, with the field's name, if that doesn't hold the input, or would bring back a field that was removed.
      */
     public String evolve(Schema input) {
-        return evolution.evolve(input);
+        return evolution.evolve(input, false);
+    }
+
+    /** The same for an input that only sets its columns, and that fails {@link #hasColumns}. */
+    public String evolveForUpdates(Schema input) {
+        return evolution.evolve(input, true);
     }
 
     /** Refuses an input with a column that the dataset once had, and that reads no longer show. */

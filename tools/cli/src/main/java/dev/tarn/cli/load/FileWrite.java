@@ -17,7 +17,6 @@ import dev.tarn.push.write.WriteRules;
 import dev.tarn.records.Row;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Streams an input's rows. A file is checked whole before any of it is sent; a pipe is sent as it arrives. */
@@ -28,7 +27,7 @@ public final class FileWrite {
 
     private FileWrite(Input input, Dataset dataset, WriteRules rules) {
         this.input = input;
-        schemas = new SchemaPlan(dataset, rules.hasOnlyFields() ? input.schemas() : Map.of());
+        schemas = SchemaPlan.forWrites(dataset, rules, input::schemas);
         writes = new RowWrites(schemas.dataset(), rules);
     }
 

@@ -75,9 +75,10 @@ public final class Ingest {
 
     public Ingest(TarnClient client, String name, Options options) {
         Schema avro = options.avroSchema;
-        SchemaPlan schemas = new SchemaPlan(
+        SchemaPlan schemas = SchemaPlan.forWrites(
                 await(client.admin().describe(name)),
-                avro == null || !options.rules.hasOnlyFields() ? Map.of() : Map.of(avro, "The Avro schema"));
+                options.rules,
+                () -> avro == null ? Map.of() : Map.of(avro, "The Avro schema"));
         this.options = options;
         dataset = schemas.dataset();
         // With the id in the group's name, a dataset that is made again starts from the topic's beginning.
