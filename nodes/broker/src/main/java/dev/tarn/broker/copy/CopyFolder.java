@@ -3,6 +3,7 @@ package dev.tarn.broker.copy;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.CopyPart;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
 import org.apache.kafka.storage.internals.checkpoint.PartitionMetadataFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 
@@ -64,6 +67,17 @@ public record CopyFolder(Path parent, TopicPartition partition) {
             return Optional.of(metadataFile().read().topicId());
         } catch (RuntimeException unreadable) {
             return Optional.empty();
+        }
+    }
+
+    File epochFile() {
+        return LeaderEpochCheckpointFile.newFile(dir().toFile());
+    }
+
+    /** Kafka lists them again when it next opens the log. */
+    void forgetEpochs() throws IOException {
+        if (Files.deleteIfExists(epochFile().toPath())) {
+            Utils.flushDir(dir());
         }
     }
 

@@ -72,6 +72,10 @@ public final class CopyWriter {
             if (batch.baseOffset() != end || !batch.isValid()) {
                 return false;
             }
+            if (lastEpoch.orElse(Tail.NO_EPOCH) != batch.partitionLeaderEpoch()) {
+                // An inspection would drop a last batch whose epoch Kafka's list lacks.
+                folder.forgetEpochs();
+            }
             end = batch.nextOffset();
             lastEpoch = OptionalInt.of(batch.partitionLeaderEpoch());
         }

@@ -1,17 +1,15 @@
 package dev.tarn.broker.copy;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.tarn.broker.copy.Inventory.Held;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
@@ -72,9 +70,35 @@ public final class Inspector {
         Condition found = checkSegments(topicId.get(), start, false);
         if (found instanceof Condition.Whole whole && !epochsAreRight(start, whole.end())) {
             found = checkSegments(topicId.get(), start, true);
-            Files.deleteIfExists(epochFile().toPath());
+            if (found instanceof Condition.Whole read) {
+                found = checkLastEpochs(read);
+            }
+            if (found instanceof Condition.Whole) {
+                folder.forgetEpochs();
+            }
         }
         return found;
+    }
+
+    /** No later batch shows that the last one's epoch is wrong, and with that the copy could follow no leader. */
+    private Condition checkLastEpochs(Condition.Whole whole) throws IOException {
+        int savedEpoch = held.map(Held::lastEpoch).orElse(Tail.NO_EPOCH);
+        if (savedEpoch != Tail.NO_EPOCH && folder.epochAt(savedEnd - 1) != savedEpoch) {
+            return new Condition.Lacking("its last saved record is not of epoch " + savedEpoch);
+        }
+        NavigableMap<Long, Integer> listed = listedEpochs();
+        if (whole.end() <= Math.max(savedEnd, whole.start()) || listed.isEmpty()) {
+            return whole;
+        }
+        Segment segment = folder.segmentsFrom(whole.end() - 1).getFirst();
+        RecordBatch last = Objects.requireNonNull(segment.batchAt(whole.end() - 1));
+        // Kafka lists an epoch before it appends to it. If the batch before has it too, it is the list that is wrong.
+        if (last.partitionLeaderEpoch()
+                <= Math.max(Collections.max(listed.values()), folder.epochAt(last.baseOffset() - 1))) {
+            return whole;
+        }
+        segment.truncate(Files.size(segment.file()) - last.sizeInBytes());
+        return checkSegments(whole.topicId(), whole.start(), true);
     }
 
     private static boolean isUnused(List<Segment> segments) throws IOException {
@@ -100,9 +124,7 @@ public final class Inspector {
                     return new Condition.Damaged(reader.damage());
                 }
                 // After a mere kill, its last records may be in memory only.
-                try (FileChannel file = FileChannel.open(segment.file(), WRITE)) {
-                    file.truncate(reader.position()).force(true);
-                }
+                segment.truncate(reader.position());
                 if (end != nextBase) {
                     for (Segment unsaved : later.reversed()) {
                         unsaved.delete();
@@ -141,12 +163,8 @@ public final class Inspector {
 
     /** Kafka's list of where each epoch begins decides what followers truncate, and has no checksum. */
     private boolean epochsAreRight(long start, long end) throws IOException {
-        NavigableMap<Long, Integer> epochs = new TreeMap<>();
-        try {
-            new LeaderEpochCheckpointFile(epochFile(), new LogDirFailureChannel(1))
-                    .read()
-                    .forEach(entry -> epochs.put(entry.startOffset(), entry.epoch()));
-        } catch (RuntimeException unreadable) {
+        NavigableMap<Long, Integer> epochs = listedEpochs();
+        if (epochs.isEmpty()) {
             return false;
         }
         List<Long> probes = new ArrayList<>(List.of(end - 1));
@@ -163,7 +181,16 @@ public final class Inspector {
         return true;
     }
 
-    private File epochFile() {
-        return LeaderEpochCheckpointFile.newFile(folder.dir().toFile());
+    /** By their first offsets. Empty if the list is missing or unreadable. */
+    private NavigableMap<Long, Integer> listedEpochs() throws IOException {
+        NavigableMap<Long, Integer> epochs = new TreeMap<>();
+        try {
+            new LeaderEpochCheckpointFile(folder.epochFile(), new LogDirFailureChannel(1))
+                    .read()
+                    .forEach(entry -> epochs.put(entry.startOffset(), entry.epoch()));
+        } catch (RuntimeException unreadable) {
+            epochs.clear();
+        }
+        return epochs;
     }
 }

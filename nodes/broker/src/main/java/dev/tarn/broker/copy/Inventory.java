@@ -13,16 +13,26 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** The saved records that a disk has been seen to hold. It is kept in the stamp, under that file's checksum. */
 public record Inventory(Map<TopicPartition, Held> copies) {
-    /** The offsets from {@code start} to before {@code end}. */
-    public record Held(Uuid topicId, long start, long end) {}
+    /**
+     * The offsets from {@code start} to before {@code end}.
+     *
+     * @param lastEpoch that of the last of them, or {@link Tail#NO_EPOCH} until a running broker has told it
+     */
+    public record Held(Uuid topicId, long start, long end, int lastEpoch) {
+        public Held(Uuid topicId, long start, long end) {
+            this(topicId, start, end, Tail.NO_EPOCH);
+        }
+    }
 
     public static Inventory parse(DiskInventory stored) {
         Map<TopicPartition, Held> copies = new HashMap<>();
         stored.getTopicsMap().forEach((name, topic) -> {
             Uuid id = Uuid.fromString(topic.getId());
             for (HeldRange range : topic.getPartitionsList()) {
+                int epoch = range.hasLastEpoch() ? range.getLastEpoch() : Tail.NO_EPOCH;
                 copies.put(
-                        new TopicPartition(name, range.getPartition()), new Held(id, range.getStart(), range.getEnd()));
+                        new TopicPartition(name, range.getPartition()),
+                        new Held(id, range.getStart(), range.getEnd(), epoch));
             }
         });
         return new Inventory(copies);
@@ -36,7 +46,8 @@ public record Inventory(Map<TopicPartition, Held> copies) {
                 .addPartitions(HeldRange.newBuilder()
                         .setPartition(partition.partition())
                         .setStart(held.start())
-                        .setEnd(held.end())));
+                        .setEnd(held.end())
+                        .setLastEpoch(held.lastEpoch())));
         DiskInventory.Builder stored = DiskInventory.newBuilder();
         topics.forEach((name, topic) -> stored.putTopics(name, topic.build()));
         return stored.build();
@@ -73,7 +84,11 @@ public record Inventory(Map<TopicPartition, Held> copies) {
             // The folder of a log without records may not be on disk yet.
             if (end > 0) {
                 long from = start;
-                log.topicId().ifPresent(id -> now.put(log.topicPartition(), new Held(id, from, Math.max(from, end))));
+                int epoch = from < end && end <= log.logEndOffset()
+                        ? log.leaderEpochCache().epochForOffset(end - 1).orElse(Tail.NO_EPOCH)
+                        : Tail.NO_EPOCH;
+                log.topicId()
+                        .ifPresent(id -> now.put(log.topicPartition(), new Held(id, from, Math.max(from, end), epoch)));
             }
         }
         return new Inventory(now);

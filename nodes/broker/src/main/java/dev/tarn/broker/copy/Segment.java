@@ -1,7 +1,10 @@
 package dev.tarn.broker.copy;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -57,6 +60,12 @@ public record Segment(Path file, long base) {
     void deleteIndexes() throws IOException {
         Files.deleteIfExists(offsetIndex());
         Files.deleteIfExists(timeIndex());
+    }
+
+    void truncate(long size) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.truncate(size).force(true);
+        }
     }
 
     void delete() throws IOException {

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that Kafka wrote, and what is made of them once they are damaged. */
 class InspectorTest {
@@ -162,6 +164,53 @@ class InspectorTest {
                     .as("a lost end can't be patched")
                     .isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 5 + 256})
+    void theLastSavedBatchMustHaveTheEpochThatItWasSavedWith(int wrongEpoch) throws Exception {
+        CopyFolder copy = copy();
+        Optional<Held> held;
+        try (UnifiedLog log = open(copy, 0)) {
+            log.truncateTo(62);
+            log.updateHighWatermark(62);
+            Inventory taken = new Inventory(Map.of()).updated(List.of(log), _ -> 0);
+            held = Inventory.parse(taken.toMessage()).get(PARTITION);
+        }
+        Files.delete(copy.dir().resolve("leader-epoch-checkpoint"));
+        assertThat(Inspector.inspect(copy, held)).isInstanceOf(Condition.Whole.class);
+        setLastEpoch(copy, 62, wrongEpoch);
+        assertThat(Inspector.inspect(copy, held)).isInstanceOf(Condition.Lacking.class);
+    }
+
+    @Test
+    void anUnsavedLastBatchOfAnEpochThatKafkaNeverListedIsDropped() throws Exception {
+        CopyFolder copy = copy();
+        setLastEpoch(copy, END, 5 + 256);
+        assertThat(Inspector.inspect(copy, Optional.of(new Held(HELD.topicId(), 0, END - 4, 5))))
+                .isEqualTo(new Condition.Whole(HELD.topicId(), 0, END - 2));
+    }
+
+    @Test
+    void aLastBatchOfANewEpochThatWasTakenFromAnotherCopyStays() throws Exception {
+        CopyFolder copy = copy();
+        setLastEpoch(good, END, 7);
+        try (UnifiedLog log = open(copy, 0)) {
+            log.truncateTo(END - 2);
+        }
+        assertThat(new CopyWriter(copy, new Tail(5, END - 2))
+                        .append(good.read(END - 2).build()))
+                .isTrue();
+        assertThat(Inspector.inspect(copy, Optional.of(new Held(HELD.topicId(), 0, END - 2, 5))))
+                .isEqualTo(new Condition.Whole(HELD.topicId(), 0, END));
+    }
+
+    private static void setLastEpoch(CopyFolder copy, long end, int epoch) throws IOException {
+        Segment last = copy.segments().getLast();
+        byte[] bytes = Files.readAllBytes(last.file());
+        int position = bytes.length - last.batchAt(end - 1).sizeInBytes();
+        ByteBuffer.wrap(bytes).putInt(position + Records.LOG_OVERHEAD, epoch);
+        Files.write(last.file(), bytes);
     }
 
     @Test
