@@ -4,7 +4,7 @@
 
 **How it showed.** After a restart that log node never became ready, and its copy never came back in sync. Nothing named the cause.
 
-**Cause.** Kafka's checksum leaves the epoch out, and a wrong one was known only by the batch after it ([S9](S9-flipped-offset-leaves-a-hole.md)). The
+**Cause.** Kafka's checksum leaves the epoch out, and a wrong one was known only by the batch after it ([S9](S9-flipped-offset.md)). The
 inspection saw that Kafka's list of epochs disagreed, believed the batch, and deleted the list. The follower then asked with an epoch that no leader had.
 
 **Fix.** The inventory has the epoch of each copy's last saved record, and a copy that disagrees is replaced. A last batch past the inventory's
@@ -17,3 +17,5 @@ in the same way, and would then pass for whole. Kafka's list alone can't decide 
 **Cost.** A field in the stamp, and a whole partition is copied for one bit. A disk is covered once this release has run on it.
 
 **Test.** Two cases of `InspectorTest`, which failed before.
+
+**Rerun.** Its script no longer shows it, when one log node restarts or all do.
