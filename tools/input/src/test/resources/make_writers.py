@@ -1,4 +1,4 @@
-"""Writes the files in writers/ and summarized/, with pandas, PyArrow, Polars and DuckDB."""
+"""Writes the files in writers/ and summarized/, with pandas, fastparquet, PyArrow, Polars and DuckDB."""
 
 import datetime as dt
 import json
@@ -20,6 +20,9 @@ def arrow(name: str, **columns: pa.Array) -> None:
 
 
 pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype="timedelta64[ns]")}).to_parquet(OUT / "wait-pandas.parquet")
+for unit in ("ns", "ms"):
+    frame = pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype=f"timedelta64[{unit}]")})
+    frame.to_parquet(OUT / f"wait-fastparquet-{unit}.parquet", engine="fastparquet")
 pl.DataFrame({"id": [1], "wait": [WAIT]}).write_parquet(OUT / "wait-polars.parquet")
 duckdb.sql(f"copy (select 1::bigint id, interval 90 second wait) to '{OUT}/wait-duckdb.parquet'")
 arrow("wait-seconds", wait=pa.array([WAIT], pa.duration("s")))

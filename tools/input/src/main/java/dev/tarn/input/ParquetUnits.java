@@ -1,7 +1,9 @@
 package dev.tarn.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetUnits {
     private static final String ARROW_SCHEMA = "ARROW:schema";
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
+    private static final String PANDAS_SCHEMA = "pandas";
     private static final int ARROW_CONTINUATION = -1;
 
     private final List<@Nullable ChronoUnit> leaves = new ArrayList<>();
@@ -46,6 +49,9 @@ final class ParquetUnits {
             units.addArrow(ByteBuffer.wrap(Base64.getDecoder().decode(arrow)));
         } else if (spark != null && spark.contains("\"interval ")) {
             units.addSpark(Json.parse(spark));
+        } else if (metadata.containsKey(PANDAS_SCHEMA)) {
+            JsonNode pandas = Json.parse(metadata.get(PANDAS_SCHEMA));
+            file.getFileSchema().getColumns().forEach(column -> units.leaves.add(pandasUnit(pandas, column)));
         }
         if (units.leaves.size() != units.columns && units.leaves.stream().anyMatch(unit -> unit != null)) {
             throw new TarnException(
@@ -107,6 +113,26 @@ final class ParquetUnits {
             case "udt" -> addSpark(type.path("sqlType"));
             default -> leaves.add(sparkUnit(type.asText()));
         }
+    }
+
+    /** fastparquet marks durations as times of day in microseconds, and scales only those in nanoseconds to that. */
+    private static @Nullable ChronoUnit pandasUnit(JsonNode pandas, ColumnSchema column) {
+        for (JsonNode described : pandas.path("columns")) {
+            String type = described.path("numpy_type").asText();
+            if (type.startsWith("timedelta64")
+                    && described.path("field_name").asText().equals(column.name())
+                    && column.logicalType() instanceof LogicalType.TimeType) {
+                if (type.endsWith("[ms]") || type.endsWith("[s]")) {
+                    throw new TarnException(
+                            ErrorCode.INVALID,
+                            "the column " + column.name() + " was " + type
+                                    + ", which fastparquet stores in the wrong unit."
+                                    + " Convert it to timedelta64[us]");
+                }
+                return ChronoUnit.MICROS;
+            }
+        }
+        return null;
     }
 
     private static @Nullable ChronoUnit sparkUnit(String type) {

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ParquetWritersTest {
     @Test
     void aDurationIsTheSameFromEveryWriter() {
-        List<String> files = List.of("wait-pandas", "wait-polars", "wait-duckdb", "wait-seconds", "wait-spark");
+        List<String> files = List.of(
+                "wait-pandas", "wait-polars", "wait-duckdb", "wait-seconds", "wait-spark", "wait-fastparquet-ns");
         for (String first : files) {
             for (String second : files) {
                 assertThat(load(load(first).dataset(), second).rows())
@@ -43,6 +44,11 @@ class ParquetWritersTest {
         assertThat(load(load("filled").dataset(), "unfilled").rows()).isEqualTo(unfilled);
         assertThat(load("unfilled").rows()).isEqualTo(unfilled);
         assertThat(load(load("unfilled").dataset(), "filled").rows()).isEqualTo(filled);
+    }
+
+    @Test
+    void refusesDurationsThatFastparquetHasNotScaled() {
+        assertThatThrownBy(() -> load("wait-fastparquet-ms")).hasMessageContainingAll("column wait", "timedelta64[us]");
     }
 
     @Test
