@@ -68,7 +68,12 @@ public final class KeptKeys {
         Delta delta = Deltas.hasExpired(found, state.clock()) ? Deltas.expired(found) : found;
         // A tie of orders goes by the last put, which a merged row no longer shows.
         boolean mayTie = delta.hasOrder() && delta.getChangesCount() > 0;
-        if (!mayTie && !delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
+        // Additions that start a row give it no order, and as a pushed row it would have its default's.
+        boolean lacksOrder = codec.isOrdered()
+                && !delta.hasOrder()
+                && delta.getChangesCount() > 0
+                && (delta.getHidesBase() || reader.inBase(key) == null);
+        if (!mayTie && !lacksOrder && !delta.hasExpiresAtMs() && RowReader.size(delta) <= Limits.VALUE_BYTES) {
             byte[] value = reader.resolve(entry, state, null, _ -> {}).value();
             if (value != null && value.length <= Limits.VALUE_BYTES && Deltas.showsOrder(delta, value, codec)) {
                 return row(value);

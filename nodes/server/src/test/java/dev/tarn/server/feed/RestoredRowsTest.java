@@ -213,6 +213,21 @@ class RestoredRowsTest {
     }
 
     @Test
+    void aKeyWithOnlyAdditionsTakesNoOrderFromItsDefault() {
+        spec.setOrderBy("t");
+        BareReplica original = replica();
+        Layers version = original.serve(Beneath.of(null, 0));
+        BareReplica.Writes writes = original.under(1);
+        original.write(writes.add("k", Map.of("needed", 1)));
+        BareReplica copy = replica();
+        Layers restored = copy.serve(restore(backUp(original, version), copy));
+
+        List.of(original, copy).forEach(replica -> replica.write(writes.set("k", Map.of("t", -5, "n", 2))));
+
+        assertThat(copy.read(restored, "k")).isEqualTo(original.read(version, "k"));
+    }
+
+    @Test
     void aScanOfRowsCountsTheOrderOfADeleteThatAnAdditionHides() {
         spec.setOrderBy("t");
         BareReplica replica = replica();
