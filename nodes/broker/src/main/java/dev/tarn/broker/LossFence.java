@@ -118,9 +118,13 @@ final class LossFence {
 
     /** Why the records may not be appended, if there is a reason. */
     Optional<String> objection(End copy, MemoryRecords records) {
-        return holds(copy) && !LostOffsets.areAll(records, StreamRecord::getAcceptsLoss)
+        return holds(copy) && !endsAHold(records)
                 ? Optional.of(explain(loss.causes.getOrDefault(copy.partition(), UNCHECKED)))
                 : Optional.empty();
+    }
+
+    static boolean endsAHold(MemoryRecords records) {
+        return LostOffsets.areAll(records, StreamRecord::getAcceptsLoss);
     }
 
     /** By dataset, why some partition is held back. */

@@ -34,6 +34,9 @@ final class UserAppends {
                 return dataset.flatMap(known -> States.push(known, topic.pushId()))
                         .flatMap(UserAppends::objection);
             }
+            if (LossFence.endsAHold(records)) {
+                return Optional.of("Only a controller may accept a loss");
+            }
             return dataset.flatMap(known -> refusal(state, known, records))
                     .or(() ->
                             dataset.map(known -> known.getSpec().getTtlMs() > 0).orElse(true) && expires(records)

@@ -49,6 +49,14 @@ class UserAppendsTest {
     }
 
     @Test
+    void noRecordOfAUserAcceptsALoss() {
+        assertThat(objection(STREAM, StreamMarks.checkLosses(dataset.build()))).isEmpty();
+        assertThat(objection(
+                        STREAM, WRITE.toBuilder().setAcceptsLoss(true).build().toByteArray()))
+                .isPresent();
+    }
+
+    @Test
     void aDatasetThatRefusesWritesTakesOnlyCuts() {
         dataset.setLogFault(LogFault.newBuilder().setKind(LogFault.Kind.UNSAFE).setMessage("it is full"));
         assertThat(objection(STREAM, mark, mark)).isEmpty();
