@@ -56,3 +56,21 @@ was sent again wrote a count of losses that was one too high, which only made re
 **Limits.** Writers are let in once the halted replicas have heard and reported. If the controller dies just after the record, that can be before the resent command's heartbeat.
 
 **Test.** `LostRecordsCommandsTest.aHeartbeatFollowsTheRecordOfAnAcceptance` and `anAcceptanceThatIsSentAgainCountsOnce`, which failed before.
+
+## What stays open
+
+A writer that has missed the acceptance gives its session the old version and a position of the new history. If it is of an earlier release it asks
+nobody, and a log leader that has missed the acceptance too lets it pass. A server that has the lost records, and hears of nobody, then answers from those.
+
+**Why that server can't tell.** It gets the same request, in the same state, if nothing was ever lost, it is merely cut off, and the session's write
+is one that it has. There it is promised to answer: a region that is cut off, or whose log is down, serves the sessions whose writes it has. An
+earlier release's write and token carry nothing more, and the log can't tell its writes from an informed writer's.
+
+**Tried.** A lease: a replica that lags by over 10 s refuses every key with a session's position. The test below then passed, as did the rest of `AcceptedLossTest` and `ScenarioTest`.
+But it is the refusal of the other case too. Ten seconds into any cut or outage of the log it would fail those sessions, and each Redis connection is one. An acceptance would also
+have to wait the lease out. That cost follows from the rule, and was not measured. It is worse than the bug, so the change was dropped.
+
+**Not tried.** For a writer of this release, log nodes could note each acceptance's heartbeat on disk as they copy it, and answer from that. It
+means looking into every batch that a follower takes, and does nothing for earlier writers.
+
+**Test.** `AcceptedLossTest.norOneWhoseWriterHasNotHeardEither` is expected to fail. It reads 10 after the session has written 11.

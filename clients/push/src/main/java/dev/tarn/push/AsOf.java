@@ -58,6 +58,14 @@ public final class AsOf {
         });
     }
 
+    /** The same moment, for the rows of an export, which says by itself which events they have. */
+    public AsOf withEventsOf(Exported exported) {
+        return new AsOf((client, dataset) -> request(client, dataset)
+                .thenApply(begin -> begin.toBuilder()
+                        .setExported(exported.toBuilder().clearUnservedColumns())
+                        .build()));
+    }
+
     /** That long before the push begins, by the log's clock and not this machine's. */
     public static AsOf age(Duration age) {
         return new AsOf((client, dataset) -> Cut.logTimeAtCall(client, dataset)

@@ -10,6 +10,7 @@ import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Decision;
 import dev.tarn.proto.LogFault;
 import dev.tarn.proto.Members;
+import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.TopicAudit;
 import dev.tarn.protocol.TarnException;
@@ -139,17 +140,20 @@ final class Auditor {
     private CompletableFuture<?> audit(Dataset dataset) {
         running++;
         Map<Long, CompletableFuture<Finding>> findings = new HashMap<>();
-        findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList()));
+        findings.put(dataset.getId(), check(Topic.stream(dataset), dataset.getTrimList(), List.of()));
         for (Push push : States.neededPushes(dataset)) {
             Topic batch = Topic.batch(dataset.getId(), push.getId()).withIdentity(push.getTopicId());
-            findings.put(push.getId(), check(batch, Collections.nCopies(dataset.getTrimCount(), 0L)));
+            List<Long> ends = push.getManifest().getPartitionsList().stream()
+                    .map(PartitionManifest::getEndOffset)
+                    .toList();
+            findings.put(push.getId(), check(batch, Collections.nCopies(dataset.getTrimCount(), 0L), ends));
         }
         return CompletableFuture.allOf(findings.values().toArray(CompletableFuture<?>[]::new))
                 .thenComposeAsync(_ -> conclude(dataset, findings), loop)
                 .whenCompleteAsync((_, _) -> running--, loop);
     }
 
-    private CompletableFuture<Finding> check(Topic topic, List<Long> neededFrom) {
+    private CompletableFuture<Finding> check(Topic topic, List<Long> neededFrom, List<Long> neededTo) {
         boolean stream = topic.kind() == Topic.Kind.STREAM;
         String what = stream ? "Its stream" : "The log of its push " + Long.toHexString(topic.pushId());
         return admin.describe(topic)
@@ -172,6 +176,8 @@ final class Auditor {
                                     ? completedFuture(
                                             new Finding(status.identity(), fault(LogFault.Kind.UNSAFE, danger.get())))
                                     : checkStart(topic, neededFrom, what)
+                                            .thenCombine(
+                                                    checkEnd(topic, neededTo, what), (start, end) -> end.orElse(start))
                                             .thenApply(fault -> new Finding(status.identity(), fault));
                         },
                         loop);
@@ -189,6 +195,21 @@ final class Auditor {
                                         + ", as a retention or a trim by another program would take them"))
                         .findFirst()
                         .orElse(LogFault.getDefaultInstance()));
+    }
+
+    /** An overridden log may have gone back to a moment within the push. */
+    private CompletableFuture<Optional<LogFault>> checkEnd(Topic topic, List<Long> neededTo, String what) {
+        if (neededTo.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        return admin.knownEnds(topic, neededTo.size())
+                .exceptionally(_ -> neededTo)
+                .thenApply(ends -> IntStream.range(0, neededTo.size())
+                        .filter(partition -> ends.get(partition) >= 0 && ends.get(partition) < neededTo.get(partition))
+                        .mapToObj(partition -> fault(
+                                LogFault.Kind.RECORDS_MISSING,
+                                what + " has lost records from the end of partition " + partition))
+                        .findFirst());
     }
 
     private static LogFault fault(LogFault.Kind kind, String message) {

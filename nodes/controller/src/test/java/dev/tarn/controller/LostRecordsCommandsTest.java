@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Command;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.control.States;
@@ -95,6 +97,22 @@ class LostRecordsCommandsTest {
         cluster.run(acceptLoss());
         assertThat(cluster.dataset().getLossesAccepted()).isOne();
         assertThat(record(end).getLossesAccepted()).isOne();
+    }
+
+    @Test
+    void aPushWhoseLogHasLostItsEndIsAFault() {
+        Topic batch = Topic.batch(DATASET_ID, 1);
+        cluster.run(command().setBeginPush(BeginPush.newBuilder().setPushId(1).setNow(Nothing.getDefaultInstance())));
+        cluster.join(cluster.admin.append(batch, 0, new byte[1]));
+        SealPush.Builder seal = SealPush.newBuilder().setPushId(1);
+        seal.getManifestBuilder().addPartitionsBuilder().setKeys(1).setEndOffset(1);
+        cluster.run(command().setSealPush(seal));
+        cluster.loop.runFor(10_000);
+        assertThat(cluster.dataset().hasLogFault()).isFalse();
+
+        cluster.log.truncate(batch, 0, 0);
+        cluster.loop.runFor(10_000);
+        assertThat(cluster.dataset().getLogFault().getMessage()).contains("from the end of partition 0");
     }
 
     private static Command.Builder acceptLoss() {

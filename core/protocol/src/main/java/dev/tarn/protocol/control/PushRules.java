@@ -44,7 +44,8 @@ final class PushRules {
                     "The cut was taken before a loss of the dataset's log was accepted, or by a client"
                             + " of an earlier release, and could hide newer writes. Take a new one, and read the inputs again");
         }
-        boolean restores = States.inFormat(state, 3) && begin.hasExported() && !dataset.getStreamed();
+        boolean exported = States.inFormat(state, 3) && begin.hasExported();
+        boolean restores = exported && !dataset.getStreamed() && !begin.hasNow() && !begin.hasTimeMs();
         long asOfMs = restores
                 ? Math.max(
                         begin.getExported().getAsOfMs(),
@@ -67,8 +68,8 @@ final class PushRules {
         if (States.upgraded(state)) {
             describeStream(push, dataset, begin, cut);
         }
-        if (restores) {
-            // The rewind is about nightly jobs, and says nothing of which events an export holds.
+        if (exported) {
+            // The rewind and the as-of time say nothing of which events an export holds.
             push.clearEventsFromMs();
             if (begin.getExported().hasEventsFromMs()) {
                 push.setEventsFromMs(begin.getExported().getEventsFromMs());
@@ -76,7 +77,7 @@ final class PushRules {
             if (begin.getExported().hasEventsUnknownBeforeMs()) {
                 push.setEventsUnknownBeforeMs(begin.getExported().getEventsUnknownBeforeMs());
             }
-            if (begin.getExported().hasWrites()) {
+            if (restores && begin.getExported().hasWrites()) {
                 push.setRestoredWrites(begin.getExported().getWrites());
             }
         }

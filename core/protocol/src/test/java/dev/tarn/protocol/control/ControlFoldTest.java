@@ -104,6 +104,21 @@ class ControlFoldTest {
     }
 
     @Test
+    void anExportKeepsItsEventTimesWhateverItIsPushedAsOf() {
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build()));
+        run(command().setOpenStream(NOTHING));
+        Command.Builder restore = begin(1, 300, 30);
+        restore.getBeginPushBuilder().getExportedBuilder().setAsOfMs(400).setEventsFromMs(100);
+        run(restore);
+
+        Push push = state.getDatasetsOrThrow("people").getPushes(0);
+        assertThat(push.getEventsFromMs()).isEqualTo(100);
+        assertThat(push.getAsOfMs()).isEqualTo(300);
+    }
+
+    @Test
     void eventsAreRefusedForAPushThatRunsAcrossTheUpgrade() {
         assertRefusesEventsOfAPushAcross(ControlFold.FORMAT);
     }

@@ -13,6 +13,7 @@ import dev.tarn.input.Receiver;
 import dev.tarn.proto.Exported;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
 import dev.tarn.push.DuplicateKeyException;
 import dev.tarn.push.PushColumns;
 import dev.tarn.push.PushJob;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
@@ -62,8 +64,9 @@ public final class FilePush {
     }
 
     /** Opens the files. If they are a backup, it aborts the push, which must begin again with the age that this returns. */
-    Optional<Exported> giveWayToBackup(InputFiles files) throws IOException {
-        Optional<Exported> backup = abortingOnFailure(() -> files.open(false).exported());
+    Optional<AsOf> giveWayToBackup(InputFiles files, Function<Exported, Optional<AsOf>> age) throws IOException {
+        Optional<AsOf> backup =
+                abortingOnFailure(() -> files.open(false).exported().flatMap(age));
         backup.ifPresent(_ -> abort("The input is a backup, so the push began again with its age"));
         return backup;
     }

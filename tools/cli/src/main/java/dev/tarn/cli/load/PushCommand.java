@@ -8,6 +8,7 @@ import dev.tarn.cli.Output;
 import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
+import dev.tarn.proto.Exported;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,21 +108,28 @@ public final class PushCommand extends Subcommand {
     }
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
-        if (asOf == null && files.isOneFile()) {
+        if (files.isOneFile()) {
             return beginAt(
                     client,
                     files,
-                    files.open(false).exported().map(AsOf::exported).orElse(given));
+                    files.open(false)
+                            .exported()
+                            .flatMap(export -> ageOf(export, given))
+                            .orElse(given));
         }
         // A pipe's rows may be as old as this moment, so the cut can't wait for them.
         PushJob job = beginAt(client, files, given);
-        if (asOf != null) {
-            return job;
-        }
         return newPush(client, job)
-                .giveWayToBackup(files)
-                .map(backup -> beginAt(client, files, AsOf.exported(backup)))
+                .giveWayToBackup(files, export -> ageOf(export, given))
+                .map(age -> beginAt(client, files, age))
                 .orElse(job);
+    }
+
+    /** Empty if the export adds nothing to what was given, as JSON Lines don't. */
+    private Optional<AsOf> ageOf(Exported export, AsOf given) {
+        return asOf == null
+                ? Optional.of(AsOf.exported(export))
+                : Optional.of(export).filter(Exported::hasAsOfMs).map(given::withEventsOf);
     }
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {
