@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Push;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.get.GetReply.Outcome;
 import dev.tarn.records.DatasetCodec;
@@ -152,6 +153,21 @@ class RefetchTest {
         asAnEarlierReleaseLeftIt(w);
 
         assertRestartKeepsStore(w);
+    }
+
+    @Test
+    void butNotIfItsSetsExpireOverACheckpointOfTheFirstRelease() throws IOException {
+        set(1, "x");
+        rig.loop.runFor(1_000);
+        TestServer w = rig.server("w");
+        asAnEarlierReleaseLeftIt(w);
+        rig.change(dataset -> dataset.addPushes(Push.newBuilder().setId(9).setCheckpointOf(0))
+                .getSpecBuilder()
+                .setTtlMs(3_600_000));
+        Path witness = Files.createFile(streamDir(w).resolve("witness"));
+        w.start();
+        rig.loop.runUntil(30_000, w::ready);
+        assertThat(witness).doesNotExist();
     }
 
     @Test

@@ -112,7 +112,14 @@ final class Refetch {
         return !isEmpty(replica.stream())
                 && (firstFormat >= 3
                         || replica.stream().wasRewrittenInexactly()
-                        || (dataset.getSchemasCount() > 1 && hasSets(replica.stream(), dataset)));
+                        || ((dataset.getSchemasCount() > 1 || mayCopyExpiringSets(dataset))
+                                && hasSets(replica.stream(), dataset)));
+    }
+
+    /** A checkpoint of format 1 does, and only the set that it copied shows that the copy expires. */
+    private static boolean mayCopyExpiringSets(Dataset dataset) {
+        return dataset.getSpec().getTtlMs() > 0
+                && dataset.getPushesList().stream().anyMatch(push -> push.hasCheckpointOf() && !push.hasOver());
     }
 
     private void feed() {
