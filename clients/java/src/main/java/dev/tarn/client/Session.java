@@ -78,6 +78,11 @@ public final class Session {
         horizonsDatasetId = dataset.getId();
     }
 
+    /** The id of the dataset that it has read or written, or 0. */
+    public synchronized long datasetId() {
+        return datasetId;
+    }
+
     /** One past the offset of the latest write that the session has made or seen in the partition, or 0 if it names none. */
     public synchronized long position(int partition) {
         return partition < positions.length ? positions[partition] : 0;

@@ -8,7 +8,8 @@ import java.util.Map;
 final class RedisSessions {
     private static final int PRUNE_ABOVE = 64;
 
-    private record Entry(Session session, long datasetId) {}
+    /** @param ahead the session is of that dataset, which this gateway has yet to know by its name */
+    private record Entry(Session session, long datasetId, boolean ahead) {}
 
     private final Datasets datasets;
     private final Map<String, Entry> entries = new HashMap<>();
@@ -23,27 +24,33 @@ final class RedisSessions {
         if (command.size() == 1) {
             return get(command.text(0)).token();
         }
-        put(command.text(0), Session.fromToken(command.text(1)));
+        give(command.text(0), Session.fromToken(command.text(1)));
         return Resp.OK;
+    }
+
+    void give(String dataset, Session session) {
+        long id = datasets.known(dataset).getId();
+        boolean ahead = session.datasetId() != 0 && session.datasetId() != id;
+        put(dataset, new Entry(session, ahead ? session.datasetId() : id, ahead));
     }
 
     /** A dataset that takes a deleted one's name gets a new session, since a pooled connection can't ask for one. */
     Session get(String dataset) {
         long id = datasets.known(dataset).getId();
         Entry entry = entries.get(dataset);
-        if (entry != null && entry.datasetId() == id) {
+        if (entry != null && (entry.ahead() ? entry.datasetId() != id : entry.datasetId() == id)) {
             return entry.session();
         }
-        Session session = entry != null && entry.datasetId() == 0 ? entry.session() : new Session();
-        put(dataset, session);
+        Session session = entry != null && (entry.ahead() || entry.datasetId() == 0) ? entry.session() : new Session();
+        put(dataset, new Entry(session, id, false));
         return session;
     }
 
-    private void put(String dataset, Session session) {
+    private void put(String dataset, Entry entry) {
         Inputs.checkName(dataset);
         if (entries.size() > PRUNE_ABOVE) {
             entries.keySet().removeIf(name -> datasets.known(name).getId() == 0);
         }
-        entries.put(dataset, new Entry(session, datasets.known(dataset).getId()));
+        entries.put(dataset, entry);
     }
 }
