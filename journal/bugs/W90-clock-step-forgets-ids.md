@@ -1,4 +1,4 @@
-# W90: when the log's time steps forward, recent write ids are forgotten
+# W90: when the log's time steps forward, recent write ids are forgotten (partly open)
 
 **Found by** a tester, a model: report core4-clock-step-forgets-ids.md, in one run.
 
@@ -32,3 +32,9 @@ recorded, and `StrandedIdsTest`. The first used to ask that the time not step, a
 
 **Rerun.** On a local cluster whose three log nodes' clocks went forward an hour, 315 additions were each repeated after 16 s, and each counted once in all regions. 34 repeats were refused,
 10 of those as unknown since the producer had tried them again. No first write was refused, and the slowest write took 0.7 s. Without the fix, 23 of 262 counted twice. That is one run of each.
+
+## What is open
+
+A tester, a model, showed that a refusal only puts the double count off for a caller who keeps trying: report break1-refused-repeat-counts-later.md. `ingest --id` stood
+still for the 10 minutes in both of two runs, and then counted the duplicate twice in one. Refusing for as long as an id is repeated would stop that feed for good. It would have to learn which
+writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built. `StrandedIdsTest.aRepeatThatWasRefusedNeverCounts` is expected to fail.

@@ -11,6 +11,9 @@ public final class Limits {
     public static final int WRITE_ID_BYTES = 256;
     /** For how long, on the log's clock, a write's id keeps a repeat from counting. */
     public static final long ID_WINDOW_MS = 600_000;
+
+    /** How much more of a stream than that window a cut keeps, at least. */
+    public static final long ID_MARGIN_MS = 120_000;
     /** The most items that an append may keep in a list. */
     public static final int KEEP_LAST = 100_000;
 

@@ -140,6 +140,12 @@ final class StrandedIds {
         return search;
     }
 
+    /** Whether a cut after the step may have kept too little. Its span also shows the earlier steps that it covers. */
+    private static boolean outrunsTrims(ClockStep step) {
+        long fromMs = Math.min(step.getUntilMs(), step.getFromMs() + Limits.ID_WINDOW_MS);
+        return step.getToMs() - fromMs > Limits.ID_MARGIN_MS;
+    }
+
     private static List<StreamRecord> withIds(Iterable<Record> records) {
         List<StreamRecord> writes = new ArrayList<>();
         try {
@@ -231,7 +237,7 @@ final class StrandedIds {
                 Range<Long> stamps = Range.closed(step.getFromMs(), step.getUntilMs() + STEP_SLACK_MS);
                 // A leader that was behind has put its records among those that others stamped rightly.
                 long rightFromMs = step.getFromMs() + step.getToMs() - step.getUntilMs();
-                if (stamps.contains(keptFromMs) || keptFromMs > rightFromMs) {
+                if (outrunsTrims(step) && (stamps.contains(keptFromMs) || keptFromMs > rightFromMs)) {
                     throw new IOException("The stream has been trimmed past the writes before it");
                 }
                 early.add(stamps);

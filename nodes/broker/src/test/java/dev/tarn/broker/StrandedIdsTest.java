@@ -4,6 +4,7 @@ import static dev.tarn.broker.StampedStream.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.AppendWindow;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClockStep;
@@ -95,6 +96,26 @@ class StrandedIdsTest {
     void takesNoIdIfTheyAreTrimmed() throws IOException {
         stream.trim(3);
         assertThat(offer(write("stranded"))).containsInstanceOf(PolicyViolationException.class);
+    }
+
+    @Test
+    void noTrimReachesTheIdsThatASmallStepStrands() throws IOException {
+        ClockReport.Builder small = STEPPED.toBuilder();
+        small.getStepsBuilder(0).setToMs(100 * MINUTE + 2_000);
+        guard = stream.guard(small.build(), NOW_MS, Runnable::run, 100);
+        stream.trim(6);
+        assertThat(offer(write("new"))).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "W90", failsWith = "a refused repeat that is tried until the step is forgotten")
+    void aRepeatThatWasRefusedNeverCounts() throws IOException {
+        assertThat(offer(write("stranded"))).isPresent();
+        long laterMs = NOW_MS + 10 * MINUTE;
+        guard = stream.guard(ClockReport.getDefaultInstance(), laterMs, Runnable::run, 100);
+        assertThat(stream.offer(guard, laterMs, write("stranded")))
+                .as("a refused repeat that is tried until the step is forgotten")
+                .isPresent();
     }
 
     private Optional<ApiException> offer(StreamRecord write) throws IOException {

@@ -31,7 +31,7 @@ final class Cuts {
     /** The log's clocks may be this far from the true time, and from each other. */
     private static final long SLACK_MS = 1_000;
 
-    private static final long FUTURE_SLACK_MS = 120_000;
+    private static final long FUTURE_SLACK_MS = Limits.ID_MARGIN_MS;
 
     // Each appends to every partition, and a search by time takes a thread and a consumer.
     private static final int AT_ONCE = 16;
