@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,20 +126,52 @@ public final class Admin {
      * exists keeps its settings, and fails with CONFLICT if its key or order differs.
      */
     public CompletableFuture<Dataset> defineDataset(DatasetSpec spec, List<String> schemas) {
-        CompletableFuture<Dataset> defined = findOrCreate(spec, schemas.isEmpty() ? null : schemas.get(0), found -> {});
+        return defineDataset(spec, schemas, Admin::alwaysWanted);
+    }
+
+    /**
+     * The same on behalf of another, who may have given up and gone on since it asked.
+     *
+     * @param stillWanted is asked between reading the state and each change that rests on it, and fails to stop that
+     */
+    public CompletableFuture<Dataset> defineDataset(
+            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
+        CompletableFuture<Dataset> defined =
+                findOrCreate(spec, schemas.isEmpty() ? null : schemas.get(0), found -> {}, stillWanted);
         for (int i = 0; i < schemas.size(); i++) {
             String schema = schemas.get(i);
             boolean last = i == schemas.size() - 1;
-            defined = defined.thenCompose(dataset -> {
-                Schemas known = DatasetCodec.of(dataset).schemas();
-                String text = last ? known.asNewest(schema) : schema;
-                int id = dataset.getSchemasList().indexOf(text) + 1;
-                return id > 0 && (!last || id == known.currentId())
-                        ? CompletableFuture.completedFuture(dataset)
-                        : addSchema(spec.getName(), text);
-            });
+            defined = defined.thenCompose(dataset -> define(dataset, schema, last, stillWanted));
         }
         return defined;
+    }
+
+    private static CompletableFuture<?> alwaysWanted() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Its command names the schemas that it follows, so that a late copy hides no later one. */
+    private CompletableFuture<Dataset> define(
+            Dataset dataset, String schema, boolean last, Supplier<CompletableFuture<?>> stillWanted) {
+        Schemas known = DatasetCodec.of(dataset).schemas();
+        String text = last ? known.asNewest(schema) : schema;
+        int id = dataset.getSchemasList().indexOf(text) + 1;
+        if (id > 0 && (!last || id == known.currentId())) {
+            return CompletableFuture.completedFuture(dataset);
+        }
+        Command.Builder add = Command.newBuilder().setAddSchema(text).setExtendsSchemas(dataset.getSchemasCount());
+        return stillWanted
+                .get()
+                .thenCompose(wanted -> commands.submit(dataset, add, Commands.TIMEOUT_MS))
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
+                        ? CompletableFuture.failedFuture(failure)
+                        : control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
+                            Dataset now = States.requireDataset(
+                                    state, dataset.getSpec().getName(), dataset.getId());
+                            return now.getSchemasCount() > dataset.getSchemasCount()
+                                    ? define(now, schema, last, stillWanted)
+                                    : CompletableFuture.failedFuture(failure);
+                        }));
     }
 
     /**
@@ -147,7 +180,7 @@ public final class Admin {
      */
     public CompletableFuture<Dataset> restoreDataset(Definition saved, Consumer<Dataset> check) {
         String name = saved.getSpec().getName();
-        CompletableFuture<Dataset> defined = findOrCreate(saved.getSpec(), null, check);
+        CompletableFuture<Dataset> defined = findOrCreate(saved.getSpec(), null, check, Admin::alwaysWanted);
         for (int i = 0; i < saved.getSchemasCount(); i++) {
             String schema = saved.getSchemas(i);
             boolean shown = !saved.getUnshownSchemasList().contains(i + 1);
@@ -166,12 +199,15 @@ public final class Admin {
     }
 
     private CompletableFuture<Dataset> findOrCreate(
-            DatasetSpec spec, @Nullable String schema, Consumer<Dataset> check) {
+            DatasetSpec spec,
+            @Nullable String schema,
+            Consumer<Dataset> check,
+            Supplier<CompletableFuture<?>> stillWanted) {
         // It may find nothing to do, and then no controller checks what it saw.
         return control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
             Dataset found = state.getDatasetsMap().get(spec.getName());
             if (found == null) {
-                return createDataset(spec, schema);
+                return stillWanted.get().thenCompose(wanted -> createDataset(spec, schema));
             }
             if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
                     || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {

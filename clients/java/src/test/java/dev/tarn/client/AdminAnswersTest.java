@@ -10,6 +10,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.records.DatasetCodec;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,24 @@ class AdminAnswersTest {
         assertThat(report.unchecked())
                 .as("the unchecked replicas")
                 .anyMatch(finding -> finding.server().equals("west-2"));
+    }
+
+    @Test
+    void aDefinitionThatIsNoLongerWantedChangesNothing() {
+        cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString(), SECOND.toString());
+        TarnException gone = new TarnException(ErrorCode.INVALID, "The caller has gone");
+
+        for (DatasetSpec spec :
+                List.of(RECORDS, RECORDS.toBuilder().setName("new").build())) {
+            cluster.assertFails(
+                    client.admin()
+                            .defineDataset(spec, List.of(FIRST.toString()), () -> CompletableFuture.failedFuture(gone)),
+                    ErrorCode.INVALID);
+        }
+
+        assertThat(cluster.await(client.admin().describe("r")).getSchemasCount())
+                .isEqualTo(2);
+        assertThat(client.admin().state().containsDatasets("new")).isFalse();
     }
 
     @Test

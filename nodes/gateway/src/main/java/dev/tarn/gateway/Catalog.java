@@ -4,13 +4,19 @@ import dev.tarn.proto.DatasetSpec;
 import dev.tarn.security.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
 interface Catalog {
-    /** Creates the dataset, or gives the one that exists the schemas. */
-    CompletableFuture<?> define(DatasetSpec spec, List<String> schemas);
+    /**
+     * Creates the dataset, or gives the one that exists the schemas.
+     *
+     * @param stillWanted is asked once it is settled what a change applies to, and fails to stop that
+     */
+    CompletableFuture<?> define(DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted);
 
-    CompletableFuture<?> delete(String dataset);
+    /** Asks as {@link #define} does. */
+    CompletableFuture<?> delete(String dataset, Supplier<CompletableFuture<?>> stillWanted);
 
     /** Where the dataset's stream ends now, as a push takes it for its as-of time. */
     CompletableFuture<String> cut(String dataset);

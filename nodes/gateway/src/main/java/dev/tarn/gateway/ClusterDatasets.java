@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets of a real cluster. */
@@ -58,13 +59,17 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     }
 
     @Override
-    public CompletableFuture<?> define(DatasetSpec spec, List<String> schemas) {
-        return client.admin().defineDataset(spec, schemas);
+    public CompletableFuture<?> define(
+            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
+        return client.admin().defineDataset(spec, schemas, stillWanted);
     }
 
     @Override
-    public CompletableFuture<?> delete(String dataset) {
-        return client.admin().deleteDataset(dataset);
+    public CompletableFuture<?> delete(String dataset, Supplier<CompletableFuture<?>> stillWanted) {
+        return client.admin()
+                .describe(dataset)
+                .thenCompose(found ->
+                        stillWanted.get().thenCompose(_ -> client.admin().deleteDataset(found)));
     }
 
     @Override

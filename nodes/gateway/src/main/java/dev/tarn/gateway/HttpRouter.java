@@ -10,7 +10,7 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.records.Json;
 import dev.tarn.security.Caller;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -40,7 +40,7 @@ final class HttpRouter {
         void writeTo(ReplyBuffer out) throws IOException;
     }
 
-    private final Channel channel;
+    private final SocketChannel channel;
     private final Resources resources;
     private final ReplyRoom room;
     private final Datasets datasets;
@@ -49,7 +49,7 @@ final class HttpRouter {
     private String call = "other";
 
     HttpRouter(
-            Channel channel,
+            SocketChannel channel,
             Resources resources,
             ReplyRoom room,
             Datasets datasets,
@@ -131,7 +131,7 @@ final class HttpRouter {
 
     private CompletableFuture<HttpReply> invoke(Caller caller, String dataset, JsonNode body, boolean arrow) {
         HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
-        CatalogCalls changes = new CatalogCalls(catalog, caller);
+        CatalogCalls changes = new CatalogCalls(catalog, caller, channel);
         return switch (call) {
             case "get" -> read(() -> calls.get(dataset, body), get -> arrow ? arrow(List.of(get)) : Content.json(get));
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Stands in for a cluster with the datasets "members" and "blobs". Calls finish late, and out of order. */
 final class MemoryDatasets implements Datasets, Catalog {
@@ -45,6 +46,9 @@ final class MemoryDatasets implements Datasets, Catalog {
 
     final List<Integer> batchSizes = new CopyOnWriteArrayList<>();
     final List<Session> writeSessions = new CopyOnWriteArrayList<>();
+    /** Changes of datasets wait for it. */
+    final CompletableFuture<Void> woken = new CompletableFuture<>();
+
     volatile ErrorCode failure;
     volatile int maxValueBytes = Integer.MAX_VALUE;
     /** Asked once for each batch-get. */
@@ -130,13 +134,21 @@ final class MemoryDatasets implements Datasets, Catalog {
     }
 
     @Override
-    public CompletableFuture<?> define(DatasetSpec spec, List<String> schemas) {
-        throw new UnsupportedOperationException();
+    public CompletableFuture<?> define(
+            DatasetSpec spec, List<String> schemas, Supplier<CompletableFuture<?>> stillWanted) {
+        return woken.thenCompose(_ -> stillWanted.get())
+                .thenRun(() -> datasets.put(
+                        spec.getName(),
+                        Dataset.newBuilder()
+                                .setId(4)
+                                .setSpec(spec)
+                                .addAllSchemas(schemas)
+                                .build()));
     }
 
     @Override
-    public CompletableFuture<?> delete(String name) {
-        throw new UnsupportedOperationException();
+    public CompletableFuture<?> delete(String name, Supplier<CompletableFuture<?>> stillWanted) {
+        return woken.thenCompose(_ -> stillWanted.get()).thenRun(() -> datasets.remove(name));
     }
 
     @Override

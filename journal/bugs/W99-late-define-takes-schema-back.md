@@ -1,0 +1,18 @@
+# W99: a late copy of a definition took the schema back
+
+**Found by** a tester, a model.
+
+**How it showed.** Python's `define` timed out at a frozen gateway, and succeeded through the next. A second one added a column, which a session wrote and read.
+When the first gateway woke, it made the earlier schema the newest, and the session lost that column.
+
+**Cause.** As in [S58](S58-late-delete-hits-successor.md). And the command that adds the schema didn't say which ones it follows.
+
+**Fix.** The gateway makes sure that its caller still waits, between reading the state and each change. The command names the dataset's id and its number of schemas, so a copy
+that is held up later is refused. After such a refusal, a definition starts again from the new state, and so with the check.
+
+**Options.** Python could raise an unknown outcome in place of asking the next gateway. The late copy would run all the same.
+
+**Cost.** As in S58, which also says what is left.
+
+**Test.** `LateChangesTest`, which fails without the check, and `AdminAnswersTest.aDefinitionThatIsNoLongerWantedChangesNothing`, which is of a new call. No test holds a command
+up after the check. The tester's script no longer shows it.
