@@ -11,3 +11,5 @@
 **Cost.** After a longer step such a partition still refuses ids for 10 minutes, as its leader can't tell when it was trimmed.
 
 **Test.** `StrandedIdsTest.noTrimReachesTheIdsThatASmallStepStrands`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

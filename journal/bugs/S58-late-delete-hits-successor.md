@@ -1,4 +1,4 @@
-# S58: a DELETE that a frozen gateway held deleted a later dataset of that name
+# S58: a DELETE that a frozen gateway held deleted a later dataset of that name (partly open)
 
 **Found by** a tester, a model.
 
@@ -15,6 +15,7 @@ neither released clients nor `curl`. Comparing with the id that the gateway knew
 
 **Cost.** 40 ms for each change. A caller that shuts its sending side right after the request is refused.
 
-**Left.** A caller whose machine dies, or whose proxy keeps its own connection open, still seems to wait. That was not run.
+**Left.** A caller whose machine dies, or whose proxy keeps its own connection open, still seems to wait. That was not run on a cluster.
+`LateChangesTest.aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset` is expected to fail.
 
 **Test.** `LateChangesTest`, which fails without the check. The tester's script no longer shows it.

@@ -13,3 +13,5 @@ again for that only if the dataset had several schemas.
 **Cost.** The time of that fetch, once.
 
 **Test.** `RefetchTest.butNotIfItsSetsExpireOverACheckpointOfTheFirstRelease`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

@@ -12,3 +12,5 @@ gave the value from before that session's write.
 **Cost.** `Session` shows its dataset's id.
 
 **Test.** `RedisSessionsTest`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.
