@@ -11,3 +11,5 @@
 **Cost.** From a pipe or a folder such a push begins twice, as it does without `--as-of`, so `now` or an age counts from when the input is whole. JSON Lines don't say which events they have.
 
 **Test.** `ControlFoldTest.anExportKeepsItsEventTimesWhateverItIsPushedAsOf`, which failed before.
+
+**Rerun.** The events case of its script now reads 5.
