@@ -108,6 +108,9 @@ class GroupedReadTest {
         rig.loop.runFor(1_000);
         byte[] question = question();
         assertThat(isRefusedAtLast(question)).isFalse();
+        assertThat(isRefusedAtLast(get(Rig.DATASET, 1, 0, true, 0)))
+                .as("an ordinary get")
+                .isTrue();
         assertThat(isRefusedAtLast(KEYS.get(0).getBytes(UTF_8)))
                 .as("a key that exists")
                 .isTrue();
@@ -147,8 +150,11 @@ class GroupedReadTest {
     }
 
     private boolean isRefusedAtLast(byte[] key) {
+        return isRefusedAtLast(withAWritersWait(key));
+    }
+
+    private boolean isRefusedAtLast(GetRequest get) {
         rig.loop.runFor(3_000);
-        GetRequest get = withAWritersWait(key);
         for (int i = 0; i < 5; i++) {
             rig.server("b").serveTogether(List.of(get));
         }
