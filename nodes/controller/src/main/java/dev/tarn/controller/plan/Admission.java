@@ -15,7 +15,9 @@ final class Admission {
 
     /** A server that is back with an empty disk copies without being admitted, but takes its share all the same. */
     void countRunning(Line line) {
-        line.joining.stream().filter(target -> !line.hasCopied(target)).forEach(target -> count(line, target));
+        line.joining.stream()
+                .filter(target -> line.goal.contains(target) && !line.hasCopied(target))
+                .forEach(target -> count(line, target));
         for (Node replica : line.replicas) {
             if (line.is(replica, Standing.LOADING) && line.servingCount() > 0) {
                 count(line, replica);

@@ -140,7 +140,10 @@ final class Layout {
             if (lighter || bestMates > 0) {
                 int mates = line.zoneMates(node, replaced);
                 boolean better = mates < bestMates || (mates == bestMates && lighter);
-                if (better && !line.goal.contains(node) && !line.replicas.contains(node)) {
+                if (better
+                        && !line.goal.contains(node)
+                        && !line.replicas.contains(node)
+                        && !line.joining.contains(node)) {
                     best = node;
                     bestMates = mates;
                 }

@@ -95,7 +95,12 @@ final class Line {
         while (mayDrop && !joining.isEmpty() && goal.size() + joining.size() > layout.copies) {
             joining.removeLast();
         }
-        joining.forEach(node -> layout.add(this, node));
+        joining.stream().filter(this::fillsAPlace).forEach(node -> layout.add(this, node));
+    }
+
+    /** A failed joiner that can't be dropped yet gets a successor. Stuck ones keep their files, so only a few do. */
+    private boolean fillsAPlace(Node joiner) {
+        return keeps(joiner) || (joiner.keepsReplicas() && joining.size() > layout.copies);
     }
 
     private boolean stays(Node node) {

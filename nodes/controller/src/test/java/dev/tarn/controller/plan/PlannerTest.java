@@ -114,7 +114,7 @@ class PlannerTest {
         String joining = region.placements().getFirst().getJoining(0);
         region.set(joining, Host.Status.GONE, false);
         region.settle().setReplicas(3);
-        assertThat(region.settle().placements().getFirst().getJoiningList()).containsExactly(joining);
+        assertThat(region.settle().placements().getFirst().getJoiningList()).startsWith(joining);
 
         region.fresh = true;
         region.setReplicas(5);
@@ -124,6 +124,20 @@ class PlannerTest {
         assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(5);
         region.fresh = true;
         assertThat(region.settle().placements().getFirst().getReplicasCount()).isEqualTo(3);
+    }
+
+    @Test
+    void sparesTakeOverFromDeadSuccessorsOfTheLastCopies() {
+        PlannedRegion region = new PlannedRegion(9, 9, 1).settle();
+        region.placements().getFirst().getReplicasList().forEach(name -> region.set(name, Host.Status.GONE, false));
+        region.step();
+        region.placements().getFirst().getJoiningList().forEach(name -> region.set(name, Host.Status.GONE, false));
+
+        Placement last = region.settle().placements().getFirst();
+        assertThat(last.getReplicasList())
+                .hasSize(3)
+                .allMatch(name -> region.hosts.get(name).status() == Host.Status.UP);
+        assertThat(last.getJoiningList()).isEmpty();
     }
 
     @Test
