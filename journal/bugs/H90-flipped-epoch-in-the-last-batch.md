@@ -18,4 +18,4 @@ in the same way, and would then pass for whole. Kafka's list alone can't decide 
 
 **Test.** Two cases of `InspectorTest`, which failed before.
 
-**Rerun.** Its script no longer shows it, when one log node restarts or all do.
+**Rerun.** Its script no longer shows it, when one log node restarts or all do. It had shown it twice on the unfixed code.

@@ -12,3 +12,5 @@ nothing warned against emptying the servers, which then couldn't rebuild it.
 **Cost.** One more request for each sealed push in each audit. A deposed broker that answers too low in two audits running shows the fault until the next.
 
 **Test.** `LostRecordsCommandsTest.aPushWhoseLogHasLostItsEndIsAFault`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

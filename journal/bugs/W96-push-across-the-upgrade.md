@@ -9,6 +9,9 @@
 **Fix.** The record that ends format 1 marks the pushes that run or are held. A writer refuses by every push that may yet be served, those
 of kept versions too.
 
+**A wrong guess.** At first only a record of format 3 marked them, and the test folded such a record. The tester's script still showed the running push: this
+release ends format 1 with a record of format 2, which names the format that its writer knows. The test now folds that.
+
 **What has no fix.** If release 0.2.0 ended format 1, it marked nothing. A push that was touched afterward has the same fields as one as of `now` or a cut, over
 which an earlier event must count. Refusing events over all of those would stop sound writers for good.
 
@@ -16,3 +19,5 @@ which an earlier event must count. Refusing events over all of those would stop 
 
 **Test.** `ControlFoldTest.eventsAreRefusedForAPushThatRunsAcrossTheUpgrade` and `eventsThatAPushOfTheFirstFormatMayHaveAreRefusedWhileItIsKept`, which failed before. The latter had
 asserted that one push is enough. `eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat` is expected to fail.
+
+**Rerun.** Its script no longer shows it, in one run.

@@ -66,7 +66,7 @@ public final class ControlFold {
                         MemberRules.found(next, offset, record.getFound());
                         raise(next, record.getFormat());
                         DurationKeys.settle(next, record.getFound());
-                        PushRules.markRunningAsOfFirstFormat(next);
+                        PushRules.markRunningAsOfFirstFormat(next, record.getFound());
                     }
                 }
                 case PADDING -> next.setRewound(state.getRewound() || record.getPadding() >= state.getResumedOffset());

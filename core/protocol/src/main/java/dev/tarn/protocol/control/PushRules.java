@@ -6,6 +6,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetOrBuilder;
+import dev.tarn.proto.Found;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.PushFailure;
 import dev.tarn.proto.SealPush;
@@ -174,9 +175,9 @@ final class PushRules {
     }
 
     /** For the record that ends format 1. A push that has ended is known by its last touch, but these may be touched again. */
-    static void markRunningAsOfFirstFormat(ClusterState.Builder state) {
-        // Release 0.2.0 folds the records of format 2 as well, and marks nothing.
-        if (!States.inFormat(state, 3)) {
+    static void markRunningAsOfFirstFormat(ClusterState.Builder state, Found found) {
+        // Release 0.2.0 has folded its own record, and marked nothing.
+        if (found.getKnownFormat() < 3) {
             return;
         }
         state.build().getDatasetsMap().forEach((name, dataset) -> {

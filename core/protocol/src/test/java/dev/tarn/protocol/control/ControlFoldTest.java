@@ -126,14 +126,15 @@ class ControlFoldTest {
     @Test
     @KnownBug(value = "W96", failsWith = "an event that the push may have")
     void eventsAreRefusedForAPushThatRanAcrossTheUpgradeToTheSecondFormat() {
-        assertRefusesEventsOfAPushAcross(2);
+        assertRefusesEventsOfAPushAcross(0);
     }
 
-    private void assertRefusesEventsOfAPushAcross(int format) {
+    /** Either release ends format 1 with a record of format 2. Only 0.2.0 names no format that it knows. */
+    private void assertRefusesEventsOfAPushAcross(int knownFormat) {
         run(begin(1, 100, 10));
-        Found.Builder found = Found.newBuilder().setLogId(1);
+        Found.Builder found = Found.newBuilder().setLogId(1).setKnownFormat(knownFormat);
         found.getMembersBuilder().addAllServingRegions(REGIONS);
-        fold(ControlFold.record(found.build(), format));
+        fold(ControlFold.record(found.build(), 2));
         run(command().setTouchPush(1));
         fold(ControlFold.RAISE_FORMAT);
 
