@@ -6,6 +6,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.time.Duration;
@@ -64,6 +65,17 @@ public final class AsOf {
                 .thenApply(begin -> begin.toBuilder()
                         .setExported(exported.toBuilder().clearUnservedColumns())
                         .build()));
+    }
+
+    /** The moment that this stood for when that push began, for one that begins again. The dataset is as it was then. */
+    public AsOf asBegun(Dataset begun, Push push) {
+        return new AsOf((client, dataset) -> request(client, dataset).thenApply(begin -> {
+            BeginPush.Builder then = at(Instant.ofEpochMilli(push.getAsOfMs()));
+            if (begin.hasNow()) {
+                then.setTaken(true).setLossesAccepted(begun.getLossesAccepted()).addAllCut(push.getCutList());
+            }
+            return begin.getTaken() ? begin : then.build();
+        }));
     }
 
     /** That long before the push begins, by the log's clock and not this machine's. */

@@ -9,6 +9,8 @@ import dev.tarn.cli.Subcommand;
 import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.Push;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
 import dev.tarn.push.PushResult;
@@ -119,8 +121,9 @@ public final class PushCommand extends Subcommand {
         }
         // A pipe's rows may be as old as this moment, so the cut can't wait for them.
         PushJob job = beginAt(client, files, given);
+        Push begun = States.push(job.dataset(), job.target().pushId()).orElseThrow();
         return newPush(client, job)
-                .giveWayToBackup(files, export -> ageOf(export, given))
+                .giveWayToBackup(files, export -> ageOf(export, given.asBegun(job.dataset(), begun)))
                 .map(age -> beginAt(client, files, age))
                 .orElse(job);
     }
