@@ -178,6 +178,12 @@ final class Group {
                     + ends.dataset() + " a group.id of its own";
         } else if (!origin.ends().topicId().equals(ends.topicId())) {
             cause = "another topic of that name. Use a new group.id, or set its offsets with Kafka's tools";
+        } else if (note.intent() != null) {
+            cause = "an earlier dataset named " + ends.dataset()
+                    + ", and its feed stopped within the batch from offset "
+                    + offset + " to " + note.intent().end()
+                    + ". This one may have any part of that. With Kafka's tools,"
+                    + " set the group's offsets to the first messages that the rows lack. Additions that are read again count twice";
         } else if (offset > 0
                 && (restored.getDatasetId() != origin.ends().datasetId() || restored.getBeforeMs() == 0)) {
             cause = "an earlier dataset named " + ends.dataset() + ", and nothing shows that this one has the messages"

@@ -18,13 +18,7 @@ class GroupTest {
     private static final TopicPartition SOURCE = new TopicPartition("t", 0);
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "caught up 5000",
-                "caught up 1000 writing to 300 from 5000 until 25000",
-                "wrote 5000 caught up 1000",
-                "wrote 5000 caught up 9000"
-            })
+    @ValueSource(strings = {"caught up 5000", "wrote 5000 caught up 1000", "wrote 5000 caught up 9000"})
     void aConfirmedGroupGoesOnOnlyOverABackupFromAfterItsLastWork(String progress) {
         assertThat(start(200, progress, backup(1, 6_000))).isEqualTo(200);
         assertThatThrownBy(() -> start(200, progress, backup(1, 4_000)))
@@ -39,6 +33,15 @@ class GroupTest {
             assertThat(start(0, "caught up 5000", restored)).isZero();
         }
         assertThatThrownBy(() -> start(200, "caught up 0", backup(1, 6_000))).hasMessageContaining("fed after");
+    }
+
+    @Test
+    void aConfirmedGroupRepeatsNoBatchThatTheBackupMayHaveAPartOf() {
+        for (long offset : new long[] {0, 200}) {
+            assertThatThrownBy(() ->
+                            start(offset, "caught up 1000 writing to 300 from 5000 until 25000", backup(1, 6_000)))
+                    .hasMessageContaining("from offset " + offset + " to 300");
+        }
     }
 
     private static SavedWrites backup(long datasetId, long beforeMs) {
