@@ -8,7 +8,7 @@
 
 **Fix.** The mark goes with every push of a `.backup` or an Avro export. `--as-of` gives the cut and the version's time, and the file says which events it has.
 
-**Cost.** From a pipe or a folder such a push begins twice, as it does without `--as-of`, so `now` or an age counts from when the input is whole. JSON Lines don't say which events they have.
+**Cost.** From a pipe or a folder such a push begins twice, as it does without `--as-of`. The fix caused [S60](S60-piped-export-moves-now.md) and [W105](W105-export-as-of-a-time.md). JSON Lines don't say which events they have.
 
 **Test.** `ControlFoldTest.anExportKeepsItsEventTimesWhateverItIsPushedAsOf`, which failed before.
 

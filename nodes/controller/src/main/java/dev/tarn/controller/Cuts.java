@@ -252,7 +252,7 @@ final class Cuts {
         return find(survey, begin, timeMs, -SLACK_MS)
                 .thenCombine(find(survey, begin, timeMs, SLACK_MS), Map::entry)
                 .thenComposeAsync(
-                        span -> new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs)
+                        span -> new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin.hasExported())
                                 .cut(span.getKey(), span.getValue()),
                         loop);
     }

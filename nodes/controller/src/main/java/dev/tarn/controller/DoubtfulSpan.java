@@ -32,11 +32,16 @@ final class DoubtfulSpan {
     private final long timeMs;
     private final CompletableFuture<Void> verdict = new CompletableFuture<>();
     private final long earlyMs;
+    private final boolean exported;
     private final List<Long> cut = new ArrayList<>();
     private int nextPartition;
 
-    /** @param earlyMs how far the log's stamps may be behind */
-    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs) {
+    /**
+     * @param earlyMs how far the log's stamps may be behind
+     * @param exported the push has what was saved by then, whatever its event times, so those settle nothing
+     */
+    DoubtfulSpan(Controller.Environment world, Dataset dataset, long timeMs, long earlyMs, boolean exported) {
+        this.exported = exported;
         this.earlyMs = earlyMs;
         loop = world.loop();
         log = world.log();
@@ -117,11 +122,11 @@ final class DoubtfulSpan {
                 throw refusal("which is before the cut of version " + current.getNumber()
                         + ". Give a later --as-of; only a rollback brings older data back");
             }
-        } else if ((record.hasAdd() || record.hasAppend()) && !record.hasEventMs()) {
+        } else if ((record.hasAdd() || record.hasAppend()) && (exported || !record.hasEventMs())) {
             throw refusal("and an addition or append was saved at " + Instant.ofEpochMilli(logged.appendTimeMs())
                     + ". No clock can tell whether the push has it already, so it could count twice. Run `tarn cut`"
-                    + " before the job reads its inputs, and give its text to --as-of; or give each such write its"
-                    + " event time");
+                    + " before the job reads its inputs, and give its text to --as-of"
+                    + (exported ? "" : "; or give each such write its event time"));
         }
     }
 

@@ -11,6 +11,7 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockError;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Exported;
 import dev.tarn.proto.FieldUpdates;
 import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
@@ -115,6 +116,13 @@ class DoubtfulCutsTest {
             assertThat(begin(at(savedMs - 1_100)).getCut(0)).isLessThanOrEqualTo(offset);
             assertThat(begin(at(savedMs + 1_100)).getCut(0)).isGreaterThan(offset);
         }
+    }
+
+    @Test
+    void soDoesOneWithAnEventTimeIfThePushIsAnExport() {
+        write(ADD.toBuilder().setEventMs(1).build());
+        assertThatThrownBy(() -> begin(at(cluster.wallMs()).setExported(Exported.getDefaultInstance())))
+                .hasMessageContainingAll("twice", "tarn cut");
     }
 
     @Test
