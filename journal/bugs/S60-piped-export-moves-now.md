@@ -11,3 +11,5 @@
 **Cost.** Nothing.
 
 **Test.** `AsOfTest.aPushThatBeginsAgainKeepsItsMoment`, which fails if the moment isn't kept.
+
+**Rerun.** Its script showed it before the fix, and not after, in one run of each.

@@ -11,3 +11,5 @@
 **Cost.** Under a steady stream of additions an export can be pushed only as of a cut.
 
 **Test.** `DoubtfulCutsTest.soDoesOneWithAnEventTimeIfThePushIsAnExport`, which failed before.
+
+**Rerun.** Its script showed it before the fix, and not after, in one run of each.

@@ -11,3 +11,5 @@
 **Cost.** If the log is lost under a busy feed, its offsets must be set by hand.
 
 **Test.** `GroupTest.aConfirmedGroupRepeatsNoBatchThatTheBackupMayHaveAPartOf`, which failed before. Another case had asserted that such a group goes on.
+
+**Rerun.** Its script showed it before the fix, and not after, in one run of each.
