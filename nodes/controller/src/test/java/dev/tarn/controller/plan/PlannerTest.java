@@ -114,7 +114,9 @@ class PlannerTest {
         String joining = region.placements().getFirst().getJoining(0);
         region.set(joining, Host.Status.GONE, false);
         region.settle().setReplicas(3);
-        assertThat(region.settle().placements().getFirst().getJoiningList()).startsWith(joining);
+        assertThat(region.settle().placements().getFirst().getJoiningList())
+                .startsWith(joining)
+                .hasSize(2);
 
         region.fresh = true;
         region.setReplicas(5);
