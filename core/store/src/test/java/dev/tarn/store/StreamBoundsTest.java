@@ -18,10 +18,10 @@ import dev.tarn.store.StreamEntry.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,8 +35,9 @@ class StreamBoundsTest {
     @Test
     void aPowerLossAfterCompactionLeavesACompleteStore() throws IOException {
         Random random = new Random(1);
+        // Over all rounds: what was synced stays so, though a reopened store assumes that it isn't.
+        Map<Path, Long> synced = new TreeMap<>();
         for (int round = 0; round < 30; round++) {
-            Map<Path, Long> synced = new HashMap<>();
             try (StreamStore store = StreamStore.open(dir, 1024)) {
                 for (int i = 0; i < 200; i++) {
                     applyPut(store, random.nextInt(20), "v" + i);
@@ -44,8 +45,11 @@ class StreamBoundsTest {
                         store.compact();
                     }
                 }
-                store.table().segments().forEach(segment -> synced.put(segment.file.path(), segment.syncedBytes));
+                store.table()
+                        .segments()
+                        .forEach(segment -> synced.merge(segment.file.path(), segment.syncedBytes, Math::max));
             }
+            synced.keySet().retainAll(files(".seg"));
             for (Map.Entry<Path, Long> file : synced.entrySet()) {
                 truncate(file.getKey(), random.nextLong(file.getValue(), Files.size(file.getKey()) + 1));
             }
