@@ -129,6 +129,36 @@ class SavingIT {
     }
 
     @Test
+    void aLeaderIsNotDeposedOverAPartitionThatNoOtherCouldSave() throws Exception {
+        Sample twoInEast = new Sample(cluster, 3, 0, 4);
+        Sample whole = new Sample(cluster, 3, 1, 2);
+        append(twoInEast);
+        long before = deposals();
+        cluster.signal("STOP", 4);
+        try {
+            CompletableFuture<Long> unsaved = log.append(twoInEast.topic, 0, Sample.value(0));
+            Thread.sleep(15_000);
+            assertThat(unsaved.state()).isNotEqualTo(Future.State.SUCCESS);
+            assertThat(deposals()).isEqualTo(before);
+            append(whole);
+        } finally {
+            cluster.signal("CONT", 4);
+        }
+        append(twoInEast);
+    }
+
+    private static long deposals() throws IOException {
+        long count = 0;
+        for (int node : ALL) {
+            count += cluster.output(node)
+                    .lines()
+                    .filter(line -> line.contains("Broker " + brokerId(3) + " loses its lead"))
+                    .count();
+        }
+        return count;
+    }
+
+    @Test
     void noMoveLeavesAPartitionInFewerRegions() throws Exception {
         Sample sample = new Sample(cluster, 0, 1, 2);
         for (List<Integer> nodes : List.of(List.of(0, 3), List.of(0, 3, 1))) {

@@ -134,8 +134,9 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
 
     private static Lead lead(UnifiedLog log, Partition led) {
         long saved = log.highWatermark();
-        return new Lead(
-                saved, log.logEndOffset() > saved && led.inSyncReplicaIds().size() >= log.config().minInSyncReplicas);
+        boolean couldSave = led.inSyncReplicaIds().size() >= log.config().minInSyncReplicas
+                && (!(led instanceof GuardedPartition guarded) || guarded.isInSyncInMostRegions());
+        return new Lead(saved, log.logEndOffset() > saved && couldSave);
     }
 
     @Override

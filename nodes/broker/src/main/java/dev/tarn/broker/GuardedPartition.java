@@ -109,6 +109,10 @@ final class GuardedPartition extends Partition implements Notes.Waiter {
         return !spread.isMajority() || (!spread.isAll() && !notes.cover(this, this::isKnownTo));
     }
 
+    boolean isInSyncInMostRegions() {
+        return spread().isMajority();
+    }
+
     private boolean isKnownTo(MetadataImage image) {
         PartitionRegistration known = image.topics().getPartition(id, partitionId());
         return known != null && known.partitionEpoch >= getPartitionEpoch();

@@ -73,7 +73,7 @@ final class MoveRules {
         return added.isEmpty() ? Optional.empty() : limits.objection(added.stream(), false);
     }
 
-    private static List<Integer> settled(PartitionRegistration state) {
+    static List<Integer> settled(PartitionRegistration state) {
         return Ints.asList(state.replicas).stream()
                 .filter(broker -> !Ints.contains(state.addingReplicas, broker))
                 .toList();

@@ -1,6 +1,7 @@
 package dev.tarn.broker.supervisor;
 
 import com.google.common.primitives.Ints;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -8,9 +9,16 @@ import java.util.stream.IntStream;
  * One partition's copies, by their brokers.
  *
  * @param eligible those that are out of sync, but have every saved record and so could lead
- * @param needed how many copies must be in sync for it to save
  */
-record Partition(int leader, int[] replicas, int[] inSync, int[] eligible, int needed) {
+record Partition(int leader, int[] replicas, int[] inSync, int[] eligible, Need need) {
+    /** How many copies must be in sync for it to save, and in how many regions. */
+    record Need(int copies, long regions, IntFunction<String> regionOf) {
+        boolean isMetBy(int[] brokers) {
+            return brokers.length >= copies
+                    && IntStream.of(brokers).mapToObj(regionOf).distinct().count() >= regions;
+        }
+    }
+
     /** Whether two brokers can reach each other, however slowly. */
     interface Links {
         boolean join(int one, int other);
@@ -30,9 +38,8 @@ record Partition(int leader, int[] replicas, int[] inSync, int[] eligible, int n
     private boolean canSave(int[] leaders, int[] copies, IntPredicate fit, Links links) {
         return IntStream.of(leaders)
                 .filter(fit)
-                .anyMatch(next -> IntStream.of(copies)
-                                .filter(copy -> fit.test(copy) && links.join(next, copy))
-                                .count()
-                        >= needed);
+                .anyMatch(next -> need.isMetBy(IntStream.of(copies)
+                        .filter(copy -> fit.test(copy) && links.join(next, copy))
+                        .toArray()));
     }
 }

@@ -101,7 +101,7 @@ final class Stalls {
     private static boolean isHeldUp(Partition partition, Brokers brokers) {
         int leader = partition.leader();
         return leader >= 0
-                && (partition.inSync().length < partition.needed() || brokers.stuck.contains(leader))
+                && (!partition.need().isMetBy(partition.inSync()) || brokers.stuck.contains(leader))
                 && partition.couldSaveOn(copy -> copy != leader && brokers.fit.contains(copy), brokers.links);
     }
 }

@@ -7,7 +7,7 @@ import org.apache.kafka.image.MetadataImage;
 
 /** What the supervisor needs of its node's Kafka. Any thread may call. */
 public interface Supervised {
-    /** A partition waits if it has records that are not saved yet, and enough copies in sync to save them. */
+    /** A partition waits if it has records that are not saved yet, and copies in sync in enough regions to save them. */
     record Lead(long savedEnd, boolean waits) {}
 
     /** Of the partitions that its broker believes it leads. */

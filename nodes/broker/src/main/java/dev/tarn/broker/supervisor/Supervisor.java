@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.tarn.broker.KafkaFiles;
 import dev.tarn.broker.supervisor.Verdicts.Verdict;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.proto.LogVitals;
@@ -26,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
@@ -33,6 +35,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -285,16 +288,22 @@ public final class Supervisor implements AutoCloseable {
 
     private List<Partition> partitions(MetadataImage image) {
         List<Partition> partitions = new ArrayList<>();
+        IntFunction<String> regionOf =
+                broker -> Optional.ofNullable(image.cluster().broker(broker))
+                        .flatMap(BrokerRegistration::rack)
+                        .orElse("");
         for (TopicImage topic : image.topics().topicsById().values()) {
             int needed = Integer.parseInt(image.configs()
                     .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic.name()))
                     .getOrDefault(
                             TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                             String.valueOf(lineup.regions().size() / 2 + 1)));
-            topic.partitions()
-                    .values()
-                    .forEach(state ->
-                            partitions.add(new Partition(state.leader, state.replicas, state.isr, state.elr, needed)));
+            boolean guarded = KafkaFiles.isGuarded(topic.name());
+            for (PartitionRegistration state : topic.partitions().values()) {
+                long regions = guarded ? MoveRules.regions(image, MoveRules.settled(state)) / 2 + 1 : 1;
+                Partition.Need need = new Partition.Need(needed, regions, regionOf);
+                partitions.add(new Partition(state.leader, state.replicas, state.isr, state.elr, need));
+            }
         }
         return partitions;
     }

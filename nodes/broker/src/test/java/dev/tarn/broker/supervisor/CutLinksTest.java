@@ -121,7 +121,7 @@ class CutLinksTest {
         Set<Integer> benched = new Bench()
                 .choose(
                         verdict.suspects().keySet().stream().map(nodes::indexOf).toList(),
-                        List.of(new Partition(1, all, all, new int[0], 2)),
+                        List.of(new Partition(1, all, all, new int[0], StallsTest.ANY_TWO)),
                         Set.of(),
                         (one, other) -> !verdict.isCut(REGIONS.get(one), REGIONS.get(other)),
                         0);

@@ -16,10 +16,12 @@ import org.junit.jupiter.api.Test;
 
 /** Broker 1 leads a partition that brokers 1, 2 and 3 hold. */
 class StallsTest {
+    static final Partition.Need ANY_TWO = new Partition.Need(2, 2, String::valueOf);
+
     private static final int[] ALL = {1, 2, 3};
     private static final int[] NONE = {};
-    private static final Partition WHOLE = new Partition(1, ALL, ALL, NONE, 2);
-    private static final Partition ALONE = new Partition(1, ALL, new int[] {1}, new int[] {2}, 2);
+    private static final Partition WHOLE = new Partition(1, ALL, ALL, NONE, ANY_TWO);
+    private static final Partition ALONE = new Partition(1, ALL, new int[] {1}, new int[] {2}, ANY_TWO);
     private static final Stalls.Brokers SOUND = new Stalls.Brokers(Set.of(), Set.of(1, 2, 3), (_, _) -> true);
 
     private final Stalls stalls = new Stalls(0);
@@ -54,13 +56,28 @@ class StallsTest {
 
     @Test
     void itStaysWhereNoOtherCouldSave() {
-        Partition lastHolder = new Partition(1, ALL, new int[] {1}, NONE, 2);
+        Partition lastHolder = new Partition(1, ALL, new int[] {1}, NONE, ANY_TWO);
         Stalls.Brokers oneUnfit = new Stalls.Brokers(Set.of(), Set.of(1, 2), SOUND.links());
         Stalls.Brokers apart = new Stalls.Brokers(Set.of(), SOUND.fit(), (a, b) -> a == b || a == 1 || b == 1);
 
         assertThat(watch(60_000, List.of(lastHolder), SOUND)).isEmpty();
         assertThat(watch(60_000, List.of(ALONE), oneUnfit)).isEmpty();
         assertThat(watch(60_000, List.of(ALONE), apart)).isEmpty();
+    }
+
+    /** As during a move: brokers 1 and 4 are in one region. */
+    @Test
+    void copiesInOneRegionCountAsOne() {
+        Partition.Need need = new Partition.Need(2, 2, broker -> String.valueOf(broker % 3));
+        int[] moving = {1, 2, 3, 4};
+        Partition inOneRegion = new Partition(1, moving, new int[] {1, 4}, NONE, need);
+        Partition inTwo = new Partition(1, moving, new int[] {1, 2, 4}, NONE, need);
+
+        assertThat(watch(6_000, List.of(inOneRegion), new Stalls.Brokers(Set.of(), Set.of(1, 2, 4), SOUND.links())))
+                .containsExactly(1);
+        assertThat(new Bench().choose(List.of(2), List.of(inTwo), Set.of(), SOUND.links(), nowMs))
+                .as("the only copy in sync in a second region")
+                .isEmpty();
     }
 
     @Test
@@ -87,8 +104,8 @@ class StallsTest {
     @Test
     void leadersThatAreNotEachOthersSuccessorsDoNotWaitInLine() {
         List<Partition> rack = IntStream.of(4, 5, 6)
-                .mapToObj(
-                        leader -> new Partition(leader, new int[] {leader, 2, 3}, new int[] {leader}, new int[] {2}, 2))
+                .mapToObj(leader ->
+                        new Partition(leader, new int[] {leader, 2, 3}, new int[] {leader}, new int[] {2}, ANY_TWO))
                 .toList();
 
         assertThat(watch(7_000, rack, SOUND)).containsExactlyInAnyOrder(4, 5, 6);

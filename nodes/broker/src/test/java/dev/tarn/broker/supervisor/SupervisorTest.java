@@ -194,7 +194,7 @@ class SupervisorTest {
     }
 
     private static Set<Integer> benched(Bench bench, List<Integer> suspects, long nowMs, int... inSync) {
-        Partition partition = new Partition(1, new int[] {1, 2, 3}, inSync, new int[0], 2);
+        Partition partition = new Partition(1, new int[] {1, 2, 3}, inSync, new int[0], StallsTest.ANY_TWO);
         return bench.choose(suspects, List.of(partition), Set.of(), (_, _) -> true, nowMs);
     }
 }
