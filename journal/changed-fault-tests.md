@@ -37,3 +37,6 @@ H13, S22 and W38 had been run in that form, and none on 0.2.0, so none has been 
 | H42 | As strict | It takes the last version in place of the retired one, as the manual says, and compares every row |
 | S14 | Weaker | The writer is refused, so no export folds later writes. `RestoredRowsTest` and `LaterWritesTest` cover that, as unit tests |
 | H13 | No replacement | It demands the wait that the original calls the bug. H13 stays open, with an expected failure in `WitnessIT` |
+
+`StreamBoundsTest.aPowerLossAfterCompactionLeavesACompleteStore` ([H96](bugs/H96-test-loses-synced-bytes.md)) was checked by a model that didn't write the change. It is as strict: it
+still cuts every byte that was never synced.
