@@ -206,17 +206,34 @@ public final class Admin {
         // It may find nothing to do, and then no controller checks what it saw.
         return control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
             Dataset found = state.getDatasetsMap().get(spec.getName());
-            if (found == null) {
-                return stillWanted.get().thenCompose(wanted -> createDataset(spec, schema));
-            }
-            if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
-                    || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
-                throw new TarnException(
-                        ErrorCode.CONFLICT, "A dataset named " + spec.getName() + " exists, with another key or order");
-            }
-            check.accept(found);
-            return CompletableFuture.completedFuture(found);
+            return found != null
+                    ? CompletableFuture.completedFuture(requireFitting(found, spec, check))
+                    : stillWanted.get().thenCompose(wanted -> createOrFind(spec, schema, check));
         });
+    }
+
+    /** Another caller may have created it since this one looked. */
+    private CompletableFuture<Dataset> createOrFind(
+            DatasetSpec spec, @Nullable String schema, Consumer<Dataset> check) {
+        return createDataset(spec, schema)
+                .exceptionallyCompose(failure -> TarnException.from(failure).code() != ErrorCode.CONFLICT
+                        ? CompletableFuture.failedFuture(failure)
+                        : control.current(TarnClient.CONNECT_TIMEOUT_MS).thenCompose(state -> {
+                            Dataset found = state.getDatasetsMap().get(spec.getName());
+                            return found == null
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : CompletableFuture.completedFuture(requireFitting(found, spec, check));
+                        }));
+    }
+
+    private static Dataset requireFitting(Dataset found, DatasetSpec spec, Consumer<Dataset> check) {
+        if (!found.getSpec().getKeyColumnsList().equals(spec.getKeyColumnsList())
+                || !found.getSpec().getOrderBy().equals(spec.getOrderBy())) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT, "A dataset named " + spec.getName() + " exists, with another key or order");
+        }
+        check.accept(found);
+        return found;
     }
 
     public CompletableFuture<Void> deleteDataset(String dataset) {

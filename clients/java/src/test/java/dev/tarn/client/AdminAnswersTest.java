@@ -94,6 +94,35 @@ class AdminAnswersTest {
     }
 
     @Test
+    void aDefinitionTakesTheDatasetThatAnotherCreatedMeanwhile() {
+        Dataset defined = cluster.await(defineWhileAnotherCreates(RECORDS));
+
+        assertThat(defined.getId()).isEqualTo(2);
+        assertThat(defined.getSchemasList()).containsExactly(FIRST.toString());
+    }
+
+    @Test
+    void unlessItsKeyDiffers() {
+        DatasetSpec other = RECORDS.toBuilder().setKeyColumns(0, "a").build();
+
+        assertThat(catchThrowable(() -> cluster.await(defineWhileAnotherCreates(other))))
+                .hasMessageContaining("with another key or order");
+    }
+
+    private CompletableFuture<Dataset> defineWhileAnotherCreates(DatasetSpec theirs) {
+        CompletableFuture<Boolean> lookedFor = new CompletableFuture<>();
+        CompletableFuture<Boolean> created = new CompletableFuture<>();
+        CompletableFuture<Dataset> defined = client.admin().defineDataset(RECORDS, List.of(FIRST.toString()), () -> {
+            lookedFor.complete(true);
+            return created;
+        });
+        cluster.await(lookedFor);
+        cluster.putDataset(2, theirs.toBuilder(), FIRST.toString());
+        created.complete(true);
+        return defined;
+    }
+
+    @Test
     void definingAnEarlierSchemaMakesItTheNewest() {
         cluster.putDataset(2, RECORDS.toBuilder(), FIRST.toString(), SECOND.toString());
 
