@@ -130,12 +130,14 @@ public final class PartitionScan {
      * Throws if no replica gave all of it.
      *
      * @param region is preferred
-     * @param minPosition the rows show every write below this offset, unless the pages are from before a loss
+     * @param minPosition the rows show every write below this offset, unless their replica has halted over a loss
      */
     public void run(String region, long minPosition, Pages pages) {
         List<Source> sources = surveyed != null ? surveyed : survey();
         surveyed = null;
-        long target = rank(sources, region, minPosition);
+        // None of those will ever get further.
+        boolean allHalted = sources.stream().allMatch(source -> haltedOverLoss(source.standing()));
+        long target = rank(sources, region, allHalted ? 0 : minPosition);
         for (Source source : sources) {
             pages.startOver();
             if (readAll(source, target, pages)) {
@@ -143,6 +145,11 @@ public final class PartitionScan {
             }
         }
         throw noReplica();
+    }
+
+    /** Whether the page's replica takes no more of the log, so that it needs {@link Pages#since}. */
+    public static boolean haltedOverLoss(RowPage page) {
+        return page.getBeforeLoss() || page.getMayLackLost();
     }
 
     /** Leaves the sources to try, the best first, and returns the position that one must reach. */
@@ -216,7 +223,7 @@ public final class PartitionScan {
 
     private boolean readAll(Source source, long minPosition, Pages pages) {
         ScanRows.Builder call = firstCall(minPosition);
-        if (source.standing().getBeforeLoss()) {
+        if (haltedOverLoss(source.standing())) {
             call.addAllLater(pages.since(source.standing()));
         }
         RowPage page;

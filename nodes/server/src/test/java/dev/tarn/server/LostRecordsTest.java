@@ -2,8 +2,15 @@ package dev.tarn.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tarn.known.KnownBug;
+import dev.tarn.log.Log;
+import dev.tarn.log.LogRecord;
+import dev.tarn.proto.Call;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.LaterRecord;
+import dev.tarn.proto.RowPage;
+import dev.tarn.proto.ScanRows;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.get.GetReply.Outcome;
@@ -115,6 +122,43 @@ class LostRecordsTest {
         rig.change(dataset -> dataset.setLossesAccepted(1));
         rig.reportLoss(false);
         assertAllFollowTheLog();
+    }
+
+    @Test
+    void aReplicaThatRefusesGivesAnExportTheLaterWritesAndSaysWhatItMayLack() throws IOException {
+        long offset = rig.put(LOST, "lost");
+        rig.loop.runFor(100);
+        rig.replicas().forEach(TestServer::stop);
+        rig.memory.truncate(Rig.STREAM, 0, offset);
+        TestServer w = rig.server("w");
+        w.wipe();
+        w.start();
+        rig.awaitServing("w");
+        rig.server("a").start();
+        rig.reportLoss(true);
+        rig.loop.runUntil(20_000, () -> w.replica().getLogLost());
+        assertKeepsRefusing(w);
+
+        LogRecord later;
+        try (Log.Cursor cursor = w.log.open(Rig.STREAM, 0, rig.put(KEPT, "later"), LogRecord.NO_EPOCH)) {
+            later = rig.await(cursor.next()).getFirst();
+        }
+        ScanRows.Builder scan = ScanRows.newBuilder()
+                .setDatasetId(Rig.DATASET)
+                .setScanId(1)
+                .addLater(LaterRecord.newBuilder()
+                        .setValue(ByteString.copyFrom(later.value()))
+                        .setAppendTimeMs(later.appendTimeMs())
+                        .setEpoch(later.epoch()));
+        RowPage page = rig.await(w.receive(Call.newBuilder().setScanRows(scan).build()))
+                .getRowPage();
+
+        assertThat(page.getRowsList())
+                .extracting(row -> row.getValue().toStringUtf8())
+                .containsExactly("later");
+        assertThat(page.getMayLackLost()).isTrue();
+        assertThat(page.getBeforeLoss()).isFalse();
+        assertThat(page.getLagMs()).isEqualTo(GetReply.UNKNOWN_LAG_MS);
     }
 
     /** Such a store doesn't say whether it has been through the accepted loss, so it may hold the only copy of another. */

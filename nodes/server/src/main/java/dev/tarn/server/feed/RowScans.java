@@ -9,6 +9,7 @@ import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.get.GetReply;
 import dev.tarn.protocol.runtime.Loop;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.server.delta.KeptKeys;
@@ -118,12 +119,14 @@ final class RowScans {
     }
 
     private static RowPage.Builder standing(HostedReplica replica) {
+        Halt loss = replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost() ? halt : null;
+        boolean mayLackLost = loss != null && loss.refuses();
         return RowPage.newBuilder()
                 .setPosition(replica.position())
-                .setLagMs(replica.lagMs())
+                .setLagMs(mayLackLost ? GetReply.UNKNOWN_LAG_MS : replica.lagMs())
                 .setEpoch(replica.stream().state().epoch())
-                .setBeforeLoss(
-                        replica.state() instanceof ReplicaState.Halted(Halt halt) && halt.logLost() && !halt.refuses())
+                .setBeforeLoss(loss != null && !mayLackLost)
+                .setMayLackLost(mayLackLost)
                 .setSchemas(replica.dataset().getSchemasCount());
     }
 
@@ -171,7 +174,8 @@ final class RowScans {
                             throw new TarnException(ErrorCode.UNAVAILABLE, "The replica is behind");
                         }
                         begun = standing(replica).build();
-                        List<LaterRecord> later = begun.getBeforeLoss() ? call.getLaterList() : List.of();
+                        List<LaterRecord> later =
+                                begun.getBeforeLoss() || begun.getMayLackLost() ? call.getLaterList() : List.of();
                         return snapshot(replica, call.getVersion(), later).thenApply(snapshot -> {
                             filler = filler(call, snapshot);
                             rows = snapshot;

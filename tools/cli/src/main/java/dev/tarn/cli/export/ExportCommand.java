@@ -170,6 +170,12 @@ public final class ExportCommand extends Subcommand {
             note("Partitions " + scan.partitionsBeforeLoss() + " are as they were before the log lost records. Writes"
                     + " that were saved since are in the log alone, and are read once the loss is accepted.");
         }
+        if (!scan.partitionsWithoutLost().isEmpty()) {
+            note("Partitions " + scan.partitionsWithoutLost() + " may lack the writes that the log has lost, since no"
+                    + " replica that has those answered. If `tarn status` shows a server as down, start it and export"
+                    + " again before you accept the loss");
+            markFailed();
+        }
         if (!scan.oversizedKeys().isEmpty()) {
             note("These keys are left out, since their rows are too large to be read, or to be loaded again: "
                     + scan.oversizedKeys() + ". A file that ends in .backup keeps rows of any size");

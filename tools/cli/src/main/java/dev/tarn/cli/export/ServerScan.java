@@ -62,6 +62,7 @@ public final class ServerScan {
     private final LongAccumulator freshAsOfNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
     private final List<JsonNode> oversizedKeys = new CopyOnWriteArrayList<>();
     private final Set<Integer> partitionsBeforeLoss = new ConcurrentSkipListSet<>();
+    private final Set<Integer> partitionsWithoutLost = new ConcurrentSkipListSet<>();
 
     /** Without the stream's ends, it takes the furthest that any replica has got. */
     public ServerScan(TarnClient client, Dataset dataset, @Nullable StreamEnds ends, ExportFile out) {
@@ -106,6 +107,11 @@ public final class ServerScan {
         return partitionsBeforeLoss;
     }
 
+    /** Those that came from replicas which may lack what the log has lost, since no other gave them. */
+    Set<Integer> partitionsWithoutLost() {
+        return partitionsWithoutLost;
+    }
+
     /** Returns the time before which no saved write is missing. */
     private long export(int partition) {
         try {
@@ -113,7 +119,12 @@ public final class ServerScan {
             try {
                 long provenNanos = fetch(partition, spool);
                 copy(spool.file);
-                return spool.last.getBeforeLoss() ? spool.freshAsOfNanos : Math.max(spool.freshAsOfNanos, provenNanos);
+                if (spool.last.getMayLackLost()) {
+                    partitionsWithoutLost.add(partition);
+                }
+                return PartitionScan.haltedOverLoss(spool.last)
+                        ? spool.freshAsOfNanos
+                        : Math.max(spool.freshAsOfNanos, provenNanos);
             } finally {
                 Files.delete(spool.file);
             }
