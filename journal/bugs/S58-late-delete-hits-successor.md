@@ -1,4 +1,4 @@
-# S58: a DELETE that a frozen gateway held deleted a later dataset of that name (partly open)
+# S58: a DELETE that a frozen gateway held deleted a later dataset of that name
 
 **Found by** a tester, a model.
 
@@ -15,7 +15,28 @@ neither released clients nor `curl`. Comparing with the id that the gateway knew
 
 **Cost.** 40 ms for each change. A caller that shuts its sending side right after the request is refused.
 
-**Left.** A caller whose machine dies, or whose proxy keeps its own connection open, still seems to wait. That was not run on a cluster.
-`LateChangesTest.aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset` is expected to fail.
-
 **Test.** `LateChangesTest`, which fails without the check. The tester's script no longer shows it.
+
+## A caller whose closing never arrives
+
+**How it showed.** A caller whose machine dies, or whose proxy keeps its own connection open, still seems to wait. On real processes, a `DELETE` whose connection was
+left open at a frozen gateway deleted the later dataset, on a new connection and on a kept one.
+
+**Fix.** The gateway notes what the name stood for when the request came. If that was over 3 s ago and the name now stands for something else, it answers 409.
+A request that comes during a freeze is read only afterward. So `Arrivals` ticks, and for 40 ticks after a gap of over 3 s it dates each request before the gap.
+The same rule covers a gateway that waits for the controllers.
+
+**Options.** It can't replace the first check, which alone sees a request that was held up on its way, or a caller that gave up within 3 s. Refusing whatever may have
+waited would fail harmless calls after each stall. Without the 3 s, a gateway whose state is a moment behind would refuse a definition that follows another at once.
+429 or 503 would have proxies send the late request to the next gateway.
+
+**Cost.** A request that reaches a gateway within 2 s of its waking is refused too, if the dataset was changed during the freeze. So is one of several different definitions
+that compete for over 3 s. A gateway has one more timer.
+
+**Limits.** A change can still begin 3 s after it came, or 6 s if a freeze was too short to be noticed. A proxy that itself holds a request back, and then doesn't pass the
+closing on, sends the very bytes of a new request. A late `PUT` still creates an empty dataset where one has come and gone meanwhile.
+
+**Test.** `LateChangesTest.aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset`, in place of the expected failure, in which no time had passed. It fails without the rule.
+`aRequestCountsAsOldUntilAWokenGatewayHasRunForAWhile` is of the new class.
+
+**Rerun.** The late `DELETE` and `PUT` got 409 on both kinds of connection, and the saved row stayed. With no change during the freeze, they succeeded.

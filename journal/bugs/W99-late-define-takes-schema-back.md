@@ -9,10 +9,11 @@ When the first gateway woke, it made the earlier schema the newest, and the sess
 
 **Fix.** The gateway makes sure that its caller still waits, between reading the state and each change. The command names the dataset's id and its number of schemas, so a copy
 that is held up later is refused. After such a refusal, a definition starts again from the new state, and so with the check.
+For a caller whose closing never arrives, a definition that has waited for over 3 s is refused if the dataset has got another schema meanwhile.
 
 **Options.** Python could raise an unknown outcome in place of asking the next gateway. The late copy would run all the same.
 
-**Cost.** As in S58, which also says what is left.
+**Cost.** As in S58, which also has the limits.
 
-**Test.** `LateChangesTest`, which fails without the check, and `AdminAnswersTest.aDefinitionThatIsNoLongerWantedChangesNothing`, which is of a new call. No test holds a command
+**Test.** `LateChangesTest`, which fails without the check, as its `norDoesItTakeALaterSchemaBack` does without the refusal, and `AdminAnswersTest.aDefinitionThatIsNoLongerWantedChangesNothing`, which is of a new call. No test holds a command
 up after the check. The tester's script no longer shows it.

@@ -1,13 +1,24 @@
 package dev.tarn.gateway;
 
+import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.security.Caller;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What HTTP callers can do to the cluster beyond reading and writing. It checks no rights. */
 interface Catalog {
+    /** The datasets by name, as the gateway knew them at or before a time of its monotonic clock. */
+    record Snapshot(Map<String, Dataset> datasets, long atMs) {
+        Dataset get(String name) {
+            return datasets.getOrDefault(name, Dataset.getDefaultInstance());
+        }
+    }
+
+    Snapshot snapshot();
+
     /**
      * Creates the dataset, or gives the one that exists the schemas.
      *

@@ -7,6 +7,7 @@ import dev.tarn.client.Session;
 import dev.tarn.client.TarnClient;
 import dev.tarn.client.Write;
 import dev.tarn.client.WriteResult;
+import dev.tarn.net.ElapsedClock;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
 import dev.tarn.protocol.get.View;
@@ -56,6 +57,11 @@ record ClusterDatasets(TarnClient client, OverviewCache overviews) implements Da
     @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return overviews.json(viewer);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return new Snapshot(client.admin().state().getDatasetsMap(), ElapsedClock.nowNanos() / 1_000_000);
     }
 
     @Override

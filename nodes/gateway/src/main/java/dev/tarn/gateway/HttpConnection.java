@@ -2,6 +2,7 @@ package dev.tarn.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tarn.gateway.Catalog.Snapshot;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.TarnException;
@@ -26,14 +27,29 @@ import org.jspecify.annotations.Nullable;
 
 /** HTTP/1.1. Pipelined requests are carried out one after another. */
 final class HttpConnection extends Connection<HttpConnection.Request> {
-    /** Without a body, it stands for a client that waits for leave to send one. */
-    record Request(HttpRequest head, byte @Nullable [] body) {}
+    /**
+     * Without a body, it stands for a client that waits for leave to send one.
+     *
+     * @param arrival only for a PUT or DELETE
+     */
+    record Request(
+            HttpRequest head,
+            byte @Nullable [] body,
+            @Nullable Snapshot arrival) {}
 
     private final HttpRouter router;
+    private final Arrivals arrivals;
     private final Assembler assembler = new Assembler();
 
-    HttpConnection(SocketChannel channel, Resources resources, Datasets datasets, Catalog catalog, BrowserGuard guard) {
+    HttpConnection(
+            SocketChannel channel,
+            Resources resources,
+            Datasets datasets,
+            Catalog catalog,
+            Arrivals arrivals,
+            BrowserGuard guard) {
         super(channel, resources);
+        this.arrivals = arrivals;
         router = new HttpRouter(channel, resources, room, datasets, catalog, guard);
     }
 
@@ -55,7 +71,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
         if (!keepAlive) {
             endAfterReply();
         }
-        return router.answer(head, body)
+        return router.answer(head, body, request.arrival())
                 .thenApply(reply -> reply.encode(keepAlive, !head.method().equals(HttpMethod.HEAD)));
     }
 
@@ -73,6 +89,7 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
     /** Netty's aggregator would send its 100 and 413 at once, ahead of the replies to earlier requests. */
     private final class Assembler extends SimpleChannelInboundHandler<HttpObject> {
         private @Nullable HttpRequest head;
+        private @Nullable Snapshot arrival;
         private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
         @Override
@@ -108,8 +125,9 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
                 router.admit(request);
             }
             head = request;
+            arrival = HttpRouter.changesDataset(request) ? arrivals.earliest() : null;
             if (HttpUtil.is100ContinueExpected(request)) {
-                receive(new Request(request, null));
+                receive(new Request(request, null, null));
             }
         }
 
@@ -118,8 +136,9 @@ final class HttpConnection extends Connection<HttpConnection.Request> {
             checkSize((long) body.size() + bytes.readableBytes());
             bytes.readBytes(body, bytes.readableBytes());
             if (part instanceof LastHttpContent && head != null) {
-                receive(new Request(head, body.toByteArray()));
+                receive(new Request(head, body.toByteArray(), arrival));
                 head = null;
+                arrival = null;
                 body = new ByteArrayOutputStream();
             }
         }

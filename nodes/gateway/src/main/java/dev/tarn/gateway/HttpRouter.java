@@ -1,9 +1,11 @@
 package dev.tarn.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.tarn.gateway.Catalog.Snapshot;
 import dev.tarn.gateway.arrow.ArrowStream;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
@@ -24,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one connection's HTTP requests, one at a time, to their calls, and encodes the answers. */
 final class HttpRouter {
@@ -72,12 +75,20 @@ final class HttpRouter {
                         .identify(resources.keyring);
     }
 
-    /** Never fails: a failure has its answer too. */
-    CompletableFuture<HttpReply> answer(HttpRequest head, byte[] body) {
+    static boolean changesDataset(HttpRequest head) {
+        return head.method().equals(HttpMethod.PUT) || head.method().equals(HttpMethod.DELETE);
+    }
+
+    /**
+     * Never fails: a failure has its answer too.
+     *
+     * @param arrival for a request that {@link #changesDataset}
+     */
+    CompletableFuture<HttpReply> answer(HttpRequest head, byte[] body, @Nullable Snapshot arrival) {
         long startNanos = System.nanoTime();
         call = "other";
         return completedFuture(body)
-                .thenCompose(content -> route(head, content))
+                .thenCompose(content -> route(head, content, arrival))
                 .handle((reply, thrown) -> {
                     TarnException failure = thrown == null ? null : TarnException.from(thrown);
                     resources.record("http", call, startNanos, failure);
@@ -85,7 +96,7 @@ final class HttpRouter {
                 });
     }
 
-    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body) {
+    private CompletableFuture<HttpReply> route(HttpRequest head, byte[] body, @Nullable Snapshot arrival) {
         String path = path(head);
         StaticFile file = StaticFile.at(path);
         if (file != null) {
@@ -110,7 +121,7 @@ final class HttpRouter {
         String dataset = match.group(1);
         String action = match.group(2);
         if (dataset != null && action == null) {
-            if (!head.method().equals(HttpMethod.PUT) && !head.method().equals(HttpMethod.DELETE)) {
+            if (!changesDataset(head)) {
                 return completedFuture(HttpReply.wrongMethod("PUT, DELETE"));
             }
             call = head.method().equals(HttpMethod.PUT) ? "define" : "delete";
@@ -121,7 +132,7 @@ final class HttpRouter {
         }
         return completedFuture(body)
                 .thenComposeAsync(
-                        text -> invoke(caller, dataset, parse(text), wantsArrow(head)),
+                        text -> invoke(caller, dataset, parse(text), wantsArrow(head), arrival),
                         resources.parserFor(body.length));
     }
 
@@ -129,7 +140,8 @@ final class HttpRouter {
         return body.length == 0 ? JsonNodeFactory.instance.objectNode() : Inputs.withBytes(Json.parse(body));
     }
 
-    private CompletableFuture<HttpReply> invoke(Caller caller, String dataset, JsonNode body, boolean arrow) {
+    private CompletableFuture<HttpReply> invoke(
+            Caller caller, String dataset, JsonNode body, boolean arrow, @Nullable Snapshot arrival) {
         HttpCalls calls = new HttpCalls(new PermittedDatasets(datasets, () -> caller));
         CatalogCalls changes = new CatalogCalls(catalog, caller, channel);
         return switch (call) {
@@ -137,8 +149,8 @@ final class HttpRouter {
             case "get_several" -> read(() -> calls.getSeveral(body), gets -> arrow ? arrow(gets) : several(gets));
             case "score" -> read(() -> calls.score(dataset, body), Content::json);
             case "cut" -> change(changes.cut(dataset, body));
-            case "define" -> change(changes.define(dataset, body));
-            case "delete" -> change(changes.delete(dataset, body));
+            case "define" -> change(changes.define(dataset, body, requireNonNull(arrival)));
+            case "delete" -> change(changes.delete(dataset, body, requireNonNull(arrival)));
             default -> change(calls.write(dataset, body));
         };
     }

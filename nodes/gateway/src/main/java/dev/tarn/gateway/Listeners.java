@@ -51,7 +51,10 @@ final class Listeners implements AutoCloseable {
     int listenHttp(InetSocketAddress address, String ownHost, Catalog catalog) {
         BrowserGuard guard =
                 new BrowserGuard(!address.isUnresolved() && address.getAddress().isLoopbackAddress(), ownHost);
-        return listen(address, channel -> new HttpConnection(channel, resources, datasets, catalog, guard).start());
+        Arrivals arrivals = new Arrivals(catalog::snapshot);
+        eventLoops.scheduleWithFixedDelay(arrivals::tick, 0, Arrivals.TICK_MS, TimeUnit.MILLISECONDS);
+        return listen(
+                address, channel -> new HttpConnection(channel, resources, datasets, catalog, arrivals, guard).start());
     }
 
     /** Returns the port. */

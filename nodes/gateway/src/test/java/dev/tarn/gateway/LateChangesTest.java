@@ -3,16 +3,22 @@ package dev.tarn.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tarn.known.KnownBug;
+import dev.tarn.gateway.Catalog.Snapshot;
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LateChangesTest {
+    private record Call(String method, String body) {}
+
+    private static final Call DELETE = new Call("DELETE", "{\"confirm\":true}");
+    private static final Call DEFINE = new Call("PUT", "{\"key\":[\"id\"]}");
+
     @AutoClose
     private final TestGateway gateway = new TestGateway();
 
@@ -38,17 +44,58 @@ class LateChangesTest {
     }
 
     @Test
-    @KnownBug(value = "S58", failsWith = "the later dataset")
     void aCallerWhoseClosingNeverArrivesDeletesNoLaterDataset() throws IOException {
-        gateway.datasets.putDataset("d", "{'name':'first','type':'long'}");
-        String request =
-                "DELETE /v1/datasets/d HTTP/1.1\r\nConnection: close\r\nContent-Length: 16\r\n\r\n{\"confirm\":true}";
-        try (Socket socket = TestGateway.send(gateway.httpPort, request)) {
-            gateway.datasets.putDataset("d", "{'name':'later','type':'long'}");
-            Dataset later = gateway.datasets.known("d");
+        Dataset later = members().setId(9).build();
+        assertThat(afterAFreeze(DELETE, later)).startsWith("HTTP/1.1 409").contains("has changed meanwhile");
+        assertThat(gateway.datasets.known("members")).as("the later dataset").isEqualTo(later);
+    }
+
+    @Test
+    void norDoesItTakeALaterSchemaBack() throws IOException {
+        Dataset later = members().addSchemas("a later one").build();
+        assertThat(afterAFreeze(DEFINE, later)).startsWith("HTTP/1.1 409");
+        assertThat(gateway.datasets.known("members")).isEqualTo(later);
+    }
+
+    @Test
+    void aLateDeletionStillDeletesTheDatasetThatItMeant() throws IOException {
+        assertThat(afterAFreeze(DELETE, members().addSchemas("a later one").build()))
+                .startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aLateDefinitionIsCarriedOutIfNoOtherCameBetween() throws IOException {
+        assertThat(afterAFreeze(DEFINE, members().setStreamed(true).build())).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aRequestCountsAsOldUntilAWokenGatewayHasRunForAWhile() {
+        Arrivals arrivals = new Arrivals(gateway.datasets::snapshot);
+        Snapshot before = gateway.datasets.snapshot();
+        for (int freezes = 0; freezes < 2; freezes++) {
+            gateway.datasets.changeInAMinute(members().setId(9 + freezes).build());
+            IntStream.range(0, 30).forEach(_ -> arrivals.tick());
+            assertThat(arrivals.earliest()).isEqualTo(before);
+        }
+        IntStream.range(0, 11).forEach(_ -> arrivals.tick());
+        assertThat(arrivals.earliest()).isEqualTo(gateway.datasets.snapshot());
+    }
+
+    private Dataset.Builder members() {
+        Dataset.Builder members = gateway.datasets.known("members").toBuilder();
+        members.getSpecBuilder().setName("members");
+        return members;
+    }
+
+    /** The gateway has taken the request's head, as its leave to go on shows. The connection stays open. */
+    private String afterAFreeze(Call call, Dataset later) throws IOException {
+        String head = call.method() + " /v1/datasets/members HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
+                + "Content-Length: " + call.body().length() + "\r\n\r\n";
+        try (Socket socket = TestGateway.send(gateway.httpPort, head + call.body())) {
+            socket.getInputStream().skipNBytes("HTTP/1.1 100 Continue\r\n\r\n".length());
+            gateway.datasets.changeInAMinute(later);
             gateway.datasets.woken.complete(null);
-            answer(socket);
-            assertThat(gateway.datasets.known("d")).as("the later dataset").isEqualTo(later);
+            return answer(socket);
         }
     }
 

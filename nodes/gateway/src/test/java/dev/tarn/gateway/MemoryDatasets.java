@@ -71,6 +71,7 @@ final class MemoryDatasets implements Datasets, Catalog {
     private final Map<List<Object>, byte[]> values = new HashMap<>();
     private final Random random = new Random(5);
     private Map<List<Object>, byte[]> shown = values;
+    private long nowMs;
 
     /** Its key is "id". Each schema is the JSON of its other fields, with single quotes. */
     void putDataset(String name, String... schemas) {
@@ -131,6 +132,17 @@ final class MemoryDatasets implements Datasets, Catalog {
     @Override
     public CompletableFuture<byte[]> overview(Caller viewer) {
         return CompletableFuture.completedFuture(overview.toJson().toString().getBytes(UTF_8));
+    }
+
+    /** As a gateway that was frozen for a minute finds it, without a moment in between. */
+    synchronized void changeInAMinute(Dataset later) {
+        nowMs += 60_000;
+        datasets.put(later.getSpec().getName(), later);
+    }
+
+    @Override
+    public synchronized Snapshot snapshot() {
+        return new Snapshot(Map.copyOf(datasets), nowMs);
     }
 
     @Override
