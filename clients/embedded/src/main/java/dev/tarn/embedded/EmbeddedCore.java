@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +85,10 @@ public final class EmbeddedCore {
             throw follower.notServing();
         }
         for (int partition : serving.partitions()) {
+            Serving.Stores stores = serving.stores(partition);
             try (RowCursor rows = await.apply(follower.snapshot(serving, partition))) {
-                for (Row row = next(rows, serving); row != null; row = next(rows, serving)) {
+                Supplier<@Nullable Row> next = () -> next(rows, serving);
+                for (Row row = stores.read(next); row != null; row = stores.read(next)) {
                     action.accept(row);
                 }
             }

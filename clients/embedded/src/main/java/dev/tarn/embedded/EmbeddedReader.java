@@ -200,7 +200,7 @@ public final class EmbeddedReader implements AutoCloseable {
 
     /**
      * Gives each row that the reader holds to the action, in no order, and returns their version. Each partition is read
-     * as it was at one moment. Throws UNAVAILABLE if the reader is not ready, a partition is being fetched again, or the
+     * as it was at one moment. Throws UNAVAILABLE if the reader is not ready, a partition is damaged or being fetched again, or the
      * version is retired meanwhile.
      */
     public long scan(Consumer<Row> action) {

@@ -9,10 +9,14 @@ import dev.tarn.server.delta.Layers;
 import dev.tarn.server.replica.DatasetView;
 import dev.tarn.server.replica.HeldVersion;
 import dev.tarn.server.replica.Replica;
+import dev.tarn.store.Base;
+import dev.tarn.store.Checkpoint;
+import dev.tarn.store.DamagedBaseException;
 import dev.tarn.store.Lookup;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,15 +85,40 @@ record Serving(DatasetView view, long version, int[] partitions, AtomicLongArray
 
     /** Damage that it meets is copied again, and is UNAVAILABLE until then. */
     <T extends @Nullable Object> T read(int partition, Function<Layers, T> reading) {
-        Replica replica = view.replica(partition);
-        try {
-            return reading.apply(held(partition).layers());
-        } catch (TarnException e) {
-            if (replica == null || e.code() != ErrorCode.CORRUPT) {
-                throw e;
+        Stores stores = stores(partition);
+        return stores.read(() -> reading.apply(stores.layers()));
+    }
+
+    /** Throws as {@link #held} does. */
+    Stores stores(int partition) {
+        return new Stores(view.replica(partition), held(partition).layers());
+    }
+
+    /** A partition's stores at one time. Damage that is met in them later says nothing against their successors. */
+    record Stores(@Nullable Replica replica, Layers layers) {
+        /** As {@link Serving#read}, also from a snapshot of them. */
+        <T extends @Nullable Object> T read(Supplier<T> reading) {
+            try {
+                return reading.get();
+            } catch (TarnException e) {
+                if (replica == null || e.code() != ErrorCode.CORRUPT) {
+                    throw e;
+                }
+                replica.reportDamage(damagedBase(e), e.getMessage());
+                throw new TarnException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
             }
-            replica.reportDamage(e instanceof Lookup.Failed lookup ? lookup.damagedBase() : null, e.getMessage());
-            throw new TarnException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
+        }
+
+        /** Null for the stream store. */
+        private @Nullable Base damagedBase(TarnException damage) {
+            Checkpoint checkpoint = layers.beneath().checkpoint();
+            return switch (damage) {
+                case Lookup.Failed lookup -> lookup.damagedBase();
+                case DamagedBaseException named
+                when checkpoint != null && checkpoint.rows().directory().equals(named.directory()) -> checkpoint.rows();
+                case DamagedBaseException _ -> layers.beneath().base();
+                default -> null;
+            };
         }
     }
 

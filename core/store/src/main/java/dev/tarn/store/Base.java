@@ -218,6 +218,10 @@ public final class Base implements AutoCloseable {
         sealed = opened;
     }
 
+    public Path directory() {
+        return directory;
+    }
+
     /** How a sealed base stores its values. All other methods, and look-ups, give them as stored. */
     public Coding coding() {
         Coding known = coding;

@@ -6,12 +6,15 @@ import dev.tarn.client.ReadOptions;
 import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.push.AsOf;
 import dev.tarn.verify.history.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddedScanTest {
     @Test
@@ -33,6 +36,28 @@ class EmbeddedScanTest {
             quiet.runFor(2_000);
             assertThat(scan(quiet, application)).isEmpty();
 
+            quiet.runFor(10_000);
+            assertThat(scan(quiet, application).orElseThrow()).containsExactlyInAnyOrderElementsOf(keys);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageThatOnlyAScanMeetsIsRepaired(boolean pushed) {
+        Quiet.play(quiet -> {
+            SimApplication application = new SimApplication(quiet.world, "app", "east", List.of(0));
+            if (pushed) {
+                quiet.push(AsOf.NOW, 1_000);
+            } else {
+                Arrays.stream(application.keys).forEach(key -> quiet.put(key, 1));
+            }
+            application.start();
+            quiet.world.scheduler.await(5_000, application::behind);
+            List<Long> keys = scan(quiet, application).orElseThrow();
+            assertThat(keys).isNotEmpty();
+
+            application.disk.flipBytes(pushed ? "blocks" : ".seg", 50);
+            assertThat(scan(quiet, application)).isEmpty();
             quiet.runFor(10_000);
             assertThat(scan(quiet, application).orElseThrow()).containsExactlyInAnyOrderElementsOf(keys);
         });

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A server's files. Each life has a directory of its own, so that nothing a dead one still does can reach the next. */
@@ -68,7 +69,17 @@ final class SimDisk {
         if (files.isEmpty()) {
             return;
         }
-        Path file = files.get(random.nextInt(files.size()));
+        flipByte(files.get(random.nextInt(files.size())));
+    }
+
+    /** In the files whose names end so. */
+    void flipBytes(String suffix, int each) {
+        storeFiles().stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .forEach(file -> IntStream.range(0, each).forEach(_ -> flipByte(file)));
+    }
+
+    private void flipByte(Path file) {
         unchecked(() -> {
             try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
                 long position = random.nextLong(bytes.length());
