@@ -37,8 +37,10 @@ class LimitsTest {
             await().until(() -> gateway.gauge("buffered.bytes") > 650_000);
 
             assertThat(gateway.redis("GET blobs:k\r\n")).isEqualTo("$-1");
-            assertThat(gateway.redis(command("SET", "blobs:k", "v".repeat(900_000))))
-                    .isEqualTo("+OK");
+            // It stays open: once a client has closed its end, Netty reads the rest without waiting for room.
+            try (Socket prompt = send(gateway.redisPort, command("SET", "blobs:k", "v".repeat(900_000)))) {
+                assertThat(prompt.getInputStream().readNBytes(5)).asString().isEqualTo("+OK\r\n");
+            }
 
             assertThat(stalled.getInputStream().readAllBytes()).asString().startsWith("-OVERLOADED");
             await().until(() -> gateway.gauge("buffered.bytes") == 0);
