@@ -16,3 +16,6 @@ counted as a cost.
 **Rerun.** The script passed in one run and failed in another, at a later wait: west "may hold a later part" of the control log. By the code that
 one is right. Where the stop left a partition with one other holder, only a recorded clean stop shows that this disk kept its end, and 0.2.0 records
 none. The changelog says to start every region.
+
+**Left.** That wait. Going on would trust a disk whose end nothing at hand can prove. `GuardTest.soDoesOneThatAnEarlierReleaseStoppedCleanly` is expected to fail,
+and the same case passes with a recorded stop.

@@ -18,6 +18,7 @@ datasets: its users show passwords, which no other node sees.
 
 **Left.** Writes have no quota, through the client or past it. A writer can use the log's room up, though it can't end a node
 ([H9](H9-log-fills-up.md)). That breaks no promise: other datasets' writes are then refused whole, and their reads and saved writes are untouched. A gateway's older certificate keeps its rights until the next rotation. A plain cluster has no users.
+`BoundsTest.oneWriterLeavesTheOthersRoomInTheLog` is expected to fail.
 
 **Cost.** On a secure cluster the leader parses each user's record of a dataset with a time to live. That was not timed.
 

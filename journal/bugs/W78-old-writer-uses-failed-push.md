@@ -15,3 +15,6 @@ making one. So those reads stay as they are, and the manual says so.
 **Cost.** Nothing.
 
 **Test.** `SchemaHistoryTest.aValueUnderAFailedPushsSchemaHasFieldsThatReadsLack`, which failed before.
+
+**Left.** Such a row reads with a column that the others lack. The log could refuse the write, but 0.2.0 writes every row under the last schema, so one failed push would stop
+all its writers. `UnshownSchemasTest.aFailedPushLeavesAllRowsTheSameColumns` is expected to fail.

@@ -19,7 +19,7 @@ final class Health {
     private static final int REPAIRS_SHOWN = 10;
 
     private final String node;
-    private final Stopwatch sinceStart = Stopwatch.createStarted();
+    private final Stopwatch sinceStart;
     private final Map<TopicPartition, String> damaged = new HashMap<>();
     private final Queue<Map.Entry<TopicPartition, String>> repaired = EvictingQueue.create(REPAIRS_SHOWN);
     private long repairs;
@@ -29,7 +29,12 @@ final class Health {
     private String logged = "";
 
     Health(String node) {
+        this(node, Stopwatch.createStarted());
+    }
+
+    Health(String node, Stopwatch sinceStart) {
         this.node = node;
+        this.sinceStart = sinceStart;
     }
 
     long upMs() {

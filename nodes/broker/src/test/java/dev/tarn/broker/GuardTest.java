@@ -1,11 +1,18 @@
 package dev.tarn.broker;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import dev.tarn.broker.copy.Condition;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.KafkaLayout;
 import dev.tarn.log.Topic;
+import dev.tarn.proto.CleanStop;
 import dev.tarn.proto.ClockReport;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.DiskPhase;
@@ -17,11 +24,23 @@ import dev.tarn.protocol.config.ClusterConfig;
 import dev.tarn.protocol.config.NodeConfig;
 import dev.tarn.protocol.runtime.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.metadata.PartitionRecord;
+import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +53,9 @@ class GuardTest {
         NodeConfig west = cluster.node("log2");
         DiskReport all = endingAt(cluster, 20);
         DiskReport half = endingAt(cluster, 10);
-        Guard guard = guard(cluster, Map.of(central.guardAddress(), all, west.guardAddress(), half));
+        NodeParts node = parts(cluster, Map.of(central.guardAddress(), all, west.guardAddress(), half));
+        Guard guard =
+                new Guard(node, new StandIn(cluster, node.self(), node.peers().roster(), () -> Time.SYSTEM));
 
         List<String> absent = List.of(central.name());
         assertThat(guard.askServers(absent, Map.of(west, half)))
@@ -48,6 +69,52 @@ class GuardTest {
                 .isEmpty();
     }
 
+    @Test
+    void aNodeThatStoppedCleanlyGoesOnWithoutTheOnlyOtherHolder(@TempDir Path dir) throws Exception {
+        assertThat(waitWithoutWest(dir, true)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "H77", failsWith = "they may hold a later part")
+    void soDoesOneThatAnEarlierReleaseStoppedCleanly(@TempDir Path dir) throws Exception {
+        assertThat(waitWithoutWest(dir, false)).isEmpty();
+    }
+
+    /** What east waits for, past the grace period, if it has all 20 records and only west was in sync with it. */
+    private static String waitWithoutWest(Path dir, boolean stopIsRecorded) throws Exception {
+        ClusterConfig cluster = LogNodes.cluster(dir, 12000, 3);
+        Files.createDirectories(dir.resolve("log0"));
+        NodeParts node = parts(cluster, Map.of(cluster.node("log1").guardAddress(), endingAt(cluster, 10)));
+        TopicPartition control = new TopicPartition(node.layout().name(Topic.CONTROL), 0);
+        List<Integer> ids = Lists.transform(cluster.nodes(), KafkaLayout::brokerId);
+        Uuid topic = new Uuid(7, 7);
+        MetadataDelta metadata =
+                new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
+        metadata.replay(new TopicRecord().setName(control.topic()).setTopicId(topic));
+        metadata.replay(new PartitionRecord()
+                .setTopicId(topic)
+                .setPartitionId(0)
+                .setReplicas(ids)
+                .setIsr(List.of(ids.getFirst(), ids.getLast())));
+        Placement placement = new Placement(metadata.apply(MetadataProvenance.EMPTY), ids.getFirst());
+        node.copies().note(control, new Condition.Whole(topic, 0, 20));
+        if (stopIsRecorded) {
+            node.disk()
+                    .update(stamp -> stamp.setCleanStop(CleanStop.newBuilder().putEnds(control.toString(), 20)));
+        }
+        try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Future<Boolean> proof =
+                    thread.submit(new Tails(node, () -> placement, new Repairs(node, () -> placement))::prove);
+            while (!proof.isDone() && !node.health().isWaiting()) {
+                Thread.sleep(10);
+            }
+            if (!proof.cancel(true)) {
+                proof.get();
+            }
+        }
+        return node.health().report().getWaiting();
+    }
+
     private static DiskReport endingAt(ClusterConfig cluster, long end) {
         return DiskReport.newBuilder()
                 .setPhase(DiskPhase.DISK_JOINED)
@@ -55,42 +122,52 @@ class GuardTest {
                 .build();
     }
 
-    private static Guard guard(ClusterConfig cluster, Map<String, DiskReport> byAddress) throws IOException {
+    private static NodeParts parts(ClusterConfig cluster, Map<String, DiskReport> byAddress) throws IOException {
         NodeConfig self = cluster.node("log0");
         KafkaLayout layout = new KafkaLayout(cluster);
         KafkaFiles files = new KafkaFiles(cluster, self);
         Disk disk = Disk.open(cluster.id(), self, files);
         Roster roster = new Roster(cluster, self, Optional::empty);
-        Health health = new Health(self.name());
+        Health health = new Health(self.name(), pastTheGracePeriod());
         Transport peers = Reflection.newProxy(
                 Transport.class,
-                (_, _, args) -> completedFuture(Reply.newBuilder()
-                        .setDiskReport(byAddress.get(args[0].toString()))
-                        .build()));
+                (_, _, args) -> byAddress.containsKey(args[0].toString())
+                        ? completedFuture(Reply.newBuilder()
+                                .setDiskReport(byAddress.get(args[0].toString()))
+                                .build())
+                        : failedFuture(new IOException("It is down")));
         Server server = Server.newBuilder().setName("server").setRegion("east").build();
         Testimony testimony = new Testimony(
                 layout,
                 List.of(server),
                 Map.of(server, ServerReport.newBuilder().setControlOffset(20).build()));
-        return new Guard(
-                new NodeParts(
-                        layout,
-                        self,
-                        disk,
-                        new NodeDir(Path.of(self.dir())),
-                        files,
-                        new Copies(disk, files, Optional::empty),
-                        new Peers(roster, self, peers),
-                        health,
-                        new Syncer(Runnable::run),
-                        new Room(files.dir().toFile(), List::of),
-                        new Notes(disk, health, peers, List::of, Optional::empty),
-                        new Confirmations(disk),
-                        new LostOffsets(layout, ClusterState::getDefaultInstance, () -> 0, (_, _) -> false),
-                        new StrandedIds(layout, ClockReport::getDefaultInstance, () -> 0),
-                        new LossFence(layout, ClusterState::getDefaultInstance, 0),
-                        List.of(),
-                        _ -> testimony),
-                new StandIn(cluster, self, roster, () -> Time.SYSTEM));
+        return new NodeParts(
+                layout,
+                self,
+                disk,
+                new NodeDir(Path.of(self.dir())),
+                files,
+                new Copies(disk, files, Optional::empty),
+                new Peers(roster, self, peers),
+                health,
+                new Syncer(Runnable::run),
+                new Room(files.dir().toFile(), List::of),
+                new Notes(disk, health, peers, List::of, Optional::empty),
+                new Confirmations(disk),
+                new LostOffsets(layout, ClusterState::getDefaultInstance, () -> 0, (_, _) -> false),
+                new StrandedIds(layout, ClockReport::getDefaultInstance, () -> 0),
+                new LossFence(layout, ClusterState::getDefaultInstance, 0),
+                List.of(),
+                _ -> testimony);
+    }
+
+    private static Stopwatch pastTheGracePeriod() {
+        AtomicLong nanos = new AtomicLong();
+        return Stopwatch.createStarted(new com.google.common.base.Ticker() {
+            @Override
+            public long read() {
+                return nanos.getAndAdd(MILLISECONDS.toNanos(Judge.GRACE_MS + 1));
+            }
+        });
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.BaseEncoding;
+import dev.tarn.known.KnownBug;
 import dev.tarn.log.BrokerDisk;
 import dev.tarn.log.Topic;
 import dev.tarn.proto.BeginPush;
@@ -25,6 +26,7 @@ import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.Limits;
 import dev.tarn.protocol.control.ControlFold;
 import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -152,9 +154,35 @@ class BoundsTest {
         cluster.loop.runUntil(10_000, () -> !cluster.dataset().hasLogFault());
     }
 
+    @Test
+    @KnownBug(value = "O9", failsWith = "the refusal of a dataset that has written nothing")
+    void oneWriterLeavesTheOthersRoomInTheLog() {
+        FakeCluster cluster = new FakeCluster();
+        cluster.run(create(1));
+        cluster.run(create(1).setDataset("quiet").setDatasetId(FakeCluster.DATASET_ID + 1));
+        byte[] record = new byte[10_000];
+        long total = 400L * record.length;
+        for (long free = total;
+                WriteRefusals.of(cluster.state(), FakeCluster.DATASET).isEmpty(); ) {
+            cluster.join(cluster.admin.append(Topic.stream(cluster.dataset()), 0, record));
+            free -= record.length;
+            assertThat(free).isPositive();
+            setFree(cluster, free, free, total);
+            cluster.loop.runFor(1_000);
+        }
+        cluster.loop.runFor(30_000);
+        assertThat(WriteRefusals.of(cluster.state(), "quiet"))
+                .as("the refusal of a dataset that has written nothing")
+                .isEmpty();
+    }
+
     private static void setFree(FakeCluster cluster, long east, long others) {
+        setFree(cluster, east, others, 100 * GB);
+    }
+
+    private static void setFree(FakeCluster cluster, long east, long others, long total) {
         cluster.log.setDisks(FakeCluster.REGIONS.stream()
-                .map(region -> new BrokerDisk(region + "-log", region, region.equals("east") ? east : others, 100 * GB))
+                .map(region -> new BrokerDisk(region + "-log", region, region.equals("east") ? east : others, total))
                 .toList());
     }
 
