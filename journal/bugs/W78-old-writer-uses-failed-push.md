@@ -16,5 +16,5 @@ making one. So those reads stay as they are, and the manual says so.
 
 **Test.** `SchemaHistoryTest.aValueUnderAFailedPushsSchemaHasFieldsThatReadsLack`, which failed before.
 
-**Left.** Such a row reads with a column that the others lack. The log could refuse the write, but 0.2.0 writes every row under the last schema, so one failed push would stop
-all its writers. `UnshownSchemasTest.aFailedPushLeavesAllRowsTheSameColumns` is expected to fail.
+**Left.** Such a row reads with a column that the others lack. The log could refuse the write, but 0.2.0 takes the last schema for shown, so one failed push could stop
+its writers. `UnshownSchemasTest.aFailedPushLeavesAllRowsTheSameColumns` is expected to fail.

@@ -52,7 +52,7 @@ class UnshownSchemasTest {
         assertThat(cluster.await(read(NEW_ROW))).hasToString("{\"a\": 1, \"b\": 7}");
     }
 
-    /** A client of 0.2.0 writes under the last schema, whatever became of its push. */
+    /** A client of 0.2.0 may write under the last schema, whatever became of its push. */
     @Test
     @KnownBug(value = "W78", failsWith = "the columns of a row that was written after the push failed")
     void aFailedPushLeavesAllRowsTheSameColumns() {
