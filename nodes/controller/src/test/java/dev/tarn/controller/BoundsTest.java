@@ -160,10 +160,10 @@ class BoundsTest {
         FakeCluster cluster = new FakeCluster();
         cluster.run(create(1));
         cluster.run(create(1).setDataset("quiet").setDatasetId(FakeCluster.DATASET_ID + 1));
-        byte[] record = new byte[10_000];
-        long total = 400L * record.length;
+        long total = 4_000_000;
         for (long free = total;
                 WriteRefusals.of(cluster.state(), FakeCluster.DATASET).isEmpty(); ) {
+            byte[] record = new byte[(int) (free / 10) + 1];
             cluster.join(cluster.admin.append(Topic.stream(cluster.dataset()), 0, record));
             free -= record.length;
             assertThat(free).isPositive();
