@@ -18,7 +18,7 @@ and the few records that a suspended leader stamps as it wakes.
 | Records carry the steps, and the window leaves them out | It would refuse nothing. It needs a new stream format, a rule for replicas that begin at a trim mark, and cuts that keep the stream by it. Not built |
 | The log refuses all ids for 10 minutes after a step | That stops all ingestion, even for a step of a second. It is what a partition falls back on |
 | Replicas count no gap between records as more than some seconds | Ids would outlast an outage, and a replay that has waited for them to be forgotten would lose rows. Not built |
-| The leader saves such a repeat as one that doesn't count | The same loss, if a loader's wait spans the step. A refusal drops nothing. Not built |
+| The leader saves such a repeat as one that doesn't count | The same loss, if a loader's wait spans the step. A refusal drops nothing. Tried later: see below |
 
 **Cost.** Such a repeat is refused, not acknowledged, and so are its neighbours in the producer's batch. One that is tried until the 10 minutes are over then counts, as
 any repeat does that late. After a step, each leader reads 10 minutes of its partitions that get ids, and those writes wait for it; that was not timed on a large log. At 150,000 writes a second all leaders
@@ -37,4 +37,16 @@ recorded, and `StrandedIdsTest`. The first used to ask that the time not step, a
 
 A tester, a model, showed that a refusal only puts the double count off for a caller who keeps trying: report break1-refused-repeat-counts-later.md. `ingest --id` stood
 still for the 10 minutes in both of two runs, and then counted the duplicate twice in one. Refusing for as long as an id is repeated would stop that feed for good. It would have to learn which
-writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built. `StrandedIdsTest.aRepeatThatWasRefusedNeverCounts` is expected to fail.
+writes of a batch are the repeats, and Kafka's answer is for the whole batch. That was not built, and a feed that then dropped its repeats would lose rows as below. `StrandedIdsTest.aRepeatThatWasRefusedNeverCounts` is expected to fail.
+
+**Tried, and not kept.** The leader rewrote the batch, and gave each stranded repeat a window that admits nothing. Nobody is then refused, and nothing is tried again.
+It ran on Kafka's own files, with the replicas' rule applied to what was saved, and not on a cluster.
+
+| After the step | What counts |
+|---|---|
+| A repeat of a stranded write | Nothing, which is right |
+| A replay of one key's older write, and then of its stranded one | The older alone. The key goes back for good, and both writes are acknowledged |
+
+A loader holds such a replay back, but by the log's time, so the step ends its wait. The refusal is all that then keeps the order, and an acknowledged write that is lost
+is worse than one that counts twice. Dropping only additions, to keys with no other write since the step, would be safe from this. Each leader would have to track those keys, also across
+an election, and the ids' true ages, and all other writes would stay as they are. That was not built.
