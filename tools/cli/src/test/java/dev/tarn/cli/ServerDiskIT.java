@@ -98,8 +98,9 @@ class ServerDiskIT {
         assertThat(result.outcome()).isEqualTo(WriteResult.Outcome.REFUSED);
         assertThatThrownBy(result::requireSaved).hasMessageContaining("outgrown the servers' disk");
         assertThat(cluster.run("status", "growing").stdout()).contains("takes no writes");
-        assertThat(metric(node("east-controller-1"), "tarn_controller_datasets_outgrown"))
-                .isOne();
+        // The other two regions are enough to refuse it.
+        soon().untilAsserted(() -> assertThat(metric(node("east-controller-1"), "tarn_controller_datasets_outgrown"))
+                .isOne());
 
         int last = saved - 1;
         soon().untilAsserted(() -> assertThat(read(west, "growing", last)).isEqualTo(large(last)));
