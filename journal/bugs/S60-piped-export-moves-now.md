@@ -13,3 +13,15 @@
 **Test.** `AsOfTest.aPushThatBeginsAgainKeepsItsMoment`, which fails if the moment isn't kept.
 
 **Rerun.** Its script showed it before the fix, and not after, in one run of each.
+
+## A lone file
+
+**How it showed.** Script ops5-lone-file-moves-now.py: writes that were saved while one `.avro.bz2` file was being unpacked were undone.
+
+**Cause.** A lone file was opened before the push began, to see whether it is an export. That reads all of one that is compressed Parquet or Avro, or has a `.crc` file.
+
+**Fix.** Such a file takes the way of a pipe or a folder, where the cut comes first.
+
+**Cost.** If it is an export, its push begins twice.
+
+**Test.** `UnfinishedFolderTest.aLoneFileOpensAtOnceUnlessItMustBeCheckedOrUnpackedWhole`, which failed before.

@@ -95,9 +95,23 @@ public final class InputFiles implements AutoCloseable {
         return files.stream().allMatch(file -> file.pipe() == null);
     }
 
-    /** Whether it is one file that is whole already, so that opening it waits for nothing. */
-    public boolean isOneFile() {
-        return found.size() == 1 && paths.size() == 1;
+    /** Whether it is one file that is whole already, and opening it reads only its start. */
+    public boolean opensAtOnce() {
+        if (found.size() != 1 || paths.size() != 1) {
+            return false;
+        }
+        Path path = found.getFirst().path();
+        try {
+            if (JobMarkers.checksummedBlocks(path) > 0) {
+                return false;
+            }
+            TextStream content = TextStream.of(path);
+            try (InputStream _ = content.text()) {
+                return !needsUnpacking(content, Format.of(path.toString(), content));
+            }
+        } catch (IOException | RuntimeException e) {
+            throw Source.unreadable(path.toString(), e);
+        }
     }
 
     /** If files of {@code tarn export} are among those that are open, how recent the latest one's rows are. */
@@ -238,12 +252,16 @@ public final class InputFiles implements AutoCloseable {
         try (InputStream text = content.text()) {
             Format format = Format.of(name, content);
             if (format != Format.EMPTY) {
-                // Parquet and Avro are read by position, which a compressed stream doesn't allow.
-                Path plain = content.isCompressed() && !format.isText() ? copy(text) : path;
+                Path plain = needsUnpacking(content, format) ? copy(text) : path;
                 files.add(new InputFile(name, plain, format, columns, options, null));
                 bytes += Files.size(plain);
             }
         }
+    }
+
+    /** Parquet and Avro are read by position, which a compressed stream doesn't allow. */
+    private static boolean needsUnpacking(TextStream content, Format format) {
+        return content.isCompressed() && !format.isText();
     }
 
     private Path copy(InputStream content) throws IOException {

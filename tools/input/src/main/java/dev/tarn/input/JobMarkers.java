@@ -131,7 +131,7 @@ final class JobMarkers {
         }
     }
 
-    private static long checksummedBlocks(Path part) throws IOException {
+    static long checksummedBlocks(Path part) throws IOException {
         String name = checksumsOf(part.getFileName().toString());
         Path checksums = part.resolveSibling(name);
         return PART_CHECKSUMS.matcher(name).matches() && Files.isRegularFile(checksums)

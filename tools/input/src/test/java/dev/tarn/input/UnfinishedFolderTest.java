@@ -11,11 +11,13 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.tarn.known.KnownBug;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -215,6 +217,30 @@ class UnfinishedFolderTest {
             assertThatThrownBy(() -> Loaded.from(keyedBy("id"), path))
                     .hasMessageContainingAll("part-00000.csv", "from byte " + at / 512 * 512);
         }
+    }
+
+    /** A push takes its cut before it opens any other. */
+    @Test
+    void aLoneFileOpensAtOnceUnlessItMustBeCheckedOrUnpackedWhole() throws IOException {
+        assertThat(opensAtOnce(write("plain.csv", "id,v\n1,x\n"))).isTrue();
+        assertThat(opensAtOnce(gzip("text.csv.gz", "id,v\n1,x\n"))).isTrue();
+        assertThat(opensAtOnce(gzip("rows.parquet.gz", "PAR1"))).isFalse();
+        assertThat(opensAtOnce(writeWithChecksums("part-00000.csv", "id,v\n1,x\n")))
+                .isFalse();
+    }
+
+    private static boolean opensAtOnce(Path file) {
+        try (InputFiles files = new InputFiles(List.of(file), InputOptions.defaults())) {
+            return files.opensAtOnce();
+        }
+    }
+
+    private Path gzip(String name, String content) throws IOException {
+        Path file = dir.resolve(name);
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(content.getBytes(UTF_8));
+        }
+        return file;
     }
 
     private Path writeWithChecksums(String name, String text) throws IOException {

@@ -110,7 +110,7 @@ public final class PushCommand extends Subcommand {
     }
 
     private PushJob begin(TarnClient client, InputFiles files, AsOf given) throws IOException {
-        if (files.isOneFile()) {
+        if (files.opensAtOnce()) {
             return beginAt(
                     client,
                     files,
@@ -119,7 +119,7 @@ public final class PushCommand extends Subcommand {
                             .flatMap(export -> ageOf(export, given))
                             .orElse(given));
         }
-        // A pipe's rows may be as old as this moment, so the cut can't wait for them.
+        // The rows may be as old as this moment, so the cut can't wait until they are read.
         PushJob job = beginAt(client, files, given);
         Push begun = States.push(job.dataset(), job.target().pushId()).orElseThrow();
         return newPush(client, job)
