@@ -72,12 +72,14 @@ class IngestPositionIT {
         cluster.tarn("export", name, backup);
         cluster.tarn("dataset", "delete", name, "--confirm");
         createDataset(name);
-        cluster.tarn("push", name, file("export.jsonl", "{\"id\":\"ann\",\"n\":2,\"s\":null}"));
+        cluster.tarn("push", name, file("export.jsonl", "{\"id\":\"ann\",\"n\":2,\"s\":null}"), "--hold");
+        String[] inDefaultGroup = {"ingest", name, "--brokers", brokers, "--topic", name, "--add", "n", "--once"};
+        assertStops(cluster.run(inDefaultGroup), "may already hold its messages");
+        cluster.tarn("activate", name);
         send(0, "{'n':1}");
         assertStops(cluster.run(ingest("--add", "n", "--once", "--confirm")), "nothing shows");
         cluster.tarn("push", name, backup);
 
-        String[] inDefaultGroup = {"ingest", name, "--brokers", brokers, "--topic", name, "--add", "n", "--once"};
         assertStops(cluster.run(inDefaultGroup), "may already hold its messages");
         assertStops(cluster.run(ingest("--add", "n", "--once")), "an earlier dataset");
         cluster.tarn(ingest("--add", "n", "--once", "--confirm"));

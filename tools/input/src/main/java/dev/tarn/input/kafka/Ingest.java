@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Push;
-import dev.tarn.proto.Version;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
@@ -178,16 +177,17 @@ public final class Ingest {
                             + options.topic + ": it is new to the topic, or they have expired. Old messages would"
                             + " overwrite newer values, and expired ones be missed. To go ahead, add --from-beginning");
         }
-        Version version = States.currentVersion(dataset);
-        if (version.getPushId() == 0 || consumer.beginningOffsets(ends.keySet()).equals(ends)) {
+        // One that is still loading, or held, will be served beneath whatever is fed now.
+        List<Push> pushes = dataset.getPushesList().stream()
+                .filter(push -> States.running(push)
+                        || push.getId() == States.currentVersion(dataset).getPushId())
+                .toList();
+        if (pushes.isEmpty() || consumer.beginningOffsets(ends.keySet()).equals(ends)) {
             return;
         }
         // A restored dataset has a new id, and all that it was fed is in its push.
         List<String> earlier = topic.groups(Pattern.compile(Pattern.quote("tarn-" + name + "-") + "[0-9a-f]{8,16}"));
-        boolean goesByEventTime = options.rules.at() != null
-                && States.push(dataset, version.getPushId())
-                        .filter(Push::hasEventsFromMs)
-                        .isPresent();
+        boolean goesByEventTime = options.rules.at() != null && pushes.stream().allMatch(Push::hasEventsFromMs);
         if (!earlier.isEmpty() || (options.rules.merges() && !goesByEventTime)) {
             throw new TarnException(
                     ErrorCode.CONFLICT,

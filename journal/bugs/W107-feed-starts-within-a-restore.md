@@ -1,0 +1,15 @@
+# W107: a feed that started before a restore's push was served counted its whole topic again
+
+**Found by** a tester, a model: script clients5-feed-starts-within-restore.py.
+
+**How it showed.** After `push --hold`, `ingest --add` and `activate`, all 100 sums read 2 for 1.
+
+**Cause.** The guard of [W16](W16-restore-doubles-sums.md) looked only at the current version's push.
+
+**Fix.** It looks at running and held pushes too.
+
+**Limits.** It looks once, at the start. A push that begins after the feed's first write must say its time, but one that begins between the two passes.
+
+**Cost.** A first `--add` feed beside a first push needs `--from-beginning`, as it does after it.
+
+**Test.** `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked` now holds its first push, and failed before.
