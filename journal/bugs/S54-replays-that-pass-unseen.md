@@ -18,7 +18,7 @@ that is the absence and about a minute, and only if the backlog lasts that long.
 
 **What is open.** To a replica, a forgotten id and a new one look alike, and a loader doesn't see:
 
-- a group that falls 10 minutes behind another while both run, or in a second absence within 11 minutes. It would have to tell the other's ids from its own and from any third writer's, and then wait for as long as the other runs;
+- a group that falls 10 minutes behind another while both run, or in a second absence within 11 minutes, if it wrote between the two. It would have to tell the other's ids from its own and from any third writer's, and then wait for as long as the other runs;
 - old rows in a run of `tarn write` that begins with a new or recent row, when the recent rows come in the next run. Looking all of a run's rows up in the whole stream would delay a rerun until it is too late;
 - keys outside the sample, once a dataset remembers more ids than `tarn write` has room for.
 

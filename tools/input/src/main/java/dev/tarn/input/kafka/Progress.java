@@ -44,10 +44,16 @@ final class Progress {
         wroteMs = note.origin() == null ? 0 : note.origin().wroteMs();
     }
 
-    /** Whether an earlier run's replay still says when to wait. After a whole window, another group may have fed anew. */
-    boolean resumesReplay(long nowMs) {
+    /**
+     * Whether an earlier run's replay must go on, since a new one would outwait the ids that it has sent. After a whole
+     * window those are forgotten anyway.
+     *
+     * @param leftMs none of the group's earlier writes is as late
+     */
+    boolean resumesReplay(long nowMs, long leftMs) {
         Note.Replay earlier = replay();
         return earlier != null
+                && leftMs > earlier.sinceMs()
                 && nowMs - earlier.sinceMs() < IdReplay.WAIT.toMillis()
                 && nowMs - Math.max(wroteMs, earlier.sinceMs()) < Limits.ID_WINDOW_MS;
     }

@@ -275,7 +275,8 @@ final class TopicFeed {
             Progress progress = new Progress(start);
             Intent intent = start.note().intent();
             long leftMs = Math.max(progress.wroteMs(), intent == null ? 0 : intent.untilMs()) + BROKER_CLOCK_SLACK_MS;
-            boolean cameBack = start.note().origin() != null && leftMs < nowMs && !progress.resumesReplay(nowMs);
+            boolean cameBack =
+                    start.note().origin() != null && leftMs < nowMs && !progress.resumesReplay(nowMs, leftMs);
             long end = ends.getOrDefault(source, 0L);
             if (end > start.position().offset() && (start.note().equals(Note.NONE) || (cameBack && othersFeed.get()))) {
                 progress.startReplay(end, nowMs, leftMs);

@@ -234,6 +234,57 @@ class TopicFeedTest {
     }
 
     @Test
+    void aGroupThatWasStoppedInItsWaitOutwaitsWhatAnotherHasSentSince() {
+        List<Long> timesMs = new ArrayList<>();
+        World world = new Events() {
+            @Override
+            public void write(List<Change> changes, long fromMs, long untilMs) {
+                timesMs.add(nowMs());
+            }
+
+            @Override
+            void mayCrash() {}
+        };
+        Note.Replay waitedIn = new Note.Replay(MESSAGES, world.nowMs(), 0);
+        Note.Origin origin = new Note.Origin(new Note.Ends("d", 1, "id"), PARTITIONS.size(), 7, 0, waitedIn);
+        PARTITIONS.forEach(source ->
+                world.commits.put(source, new OffsetAndMetadata(0, new Note(origin, 0, null).text())));
+        world.mayReplay = true;
+        world.nowMs += 6 * 60_000;
+        long backMs = world.nowMs();
+        world.run();
+        assertThat(timesMs).isNotEmpty().allMatch(timeMs -> timeMs - backMs >= Limits.ID_WINDOW_MS);
+    }
+
+    @Test
+    @KnownBug(value = "S62", failsWith = "the row that the topic ends with")
+    void aTombstoneThatIsSentAgainWithTheRowAfterItLeavesThatRow() {
+        Map<Byte, Boolean> present = new HashMap<>();
+        new Events() {
+            @Override
+            public List<Change> decode(ConsumerRecord<byte[], byte[]> message) {
+                byte[] key = {(byte) message.partition()};
+                return List.of(
+                        message.offset() % 2 == 0
+                                ? Change.delete(key)
+                                : Change.put(key, message.value()).withId("row " + message.partition()));
+            }
+
+            @Override
+            void apply(Change change) {
+                if (ids.add(change.id())) {
+                    present.put(change.key()[0], change.id().startsWith("row "));
+                }
+            }
+
+            @Override
+            void mayCrash() {}
+        }.run();
+        assertThat(present).hasSize(PARTITIONS.size());
+        assertThat(present).as("the row that the topic ends with").doesNotContainValue(false);
+    }
+
+    @Test
     void aSlowRestartDoesNotOutwaitItsOwnIds() {
         List<Long> minutes = new ArrayList<>();
         World world = new Events() {
