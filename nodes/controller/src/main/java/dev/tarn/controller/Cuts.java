@@ -180,7 +180,10 @@ final class Cuts {
                 : CompletableFuture.completedFuture(survey);
     }
 
-    /** Offsets alone say whether such a cut is older than the current version's. Its time is only for people. */
+    /**
+     * Offsets say whether such a cut is older than the current version's. Before the first write its time must say so too, since
+     * a version as of a time, or a restored one, then has the stream's ends for its cut, however old its data is.
+     */
     private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
         List<Long> cut = begin.getCutList();
         Version current = States.newestVersion(survey.dataset);
@@ -190,16 +193,18 @@ final class Cuts {
                         .anyMatch(i -> survey.ends.isProven(i) && begin.getCut(i) > ends.get(i))) {
             throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
         }
-        if (!survey.dataset.getStreamed()) {
-            // No write lies below the ends, so any cut up to them is as good as this one.
-            cut = IntStream.range(0, ends.size())
-                    .mapToObj(i -> Math.min(begin.getCut(i), ends.get(i)))
-                    .toList();
-        } else if (exceeds(current.getCutList(), begin.getCutList())) {
+        boolean streamed = survey.dataset.getStreamed();
+        if (exceeds(current.getCutList(), cut) && (streamed || begin.getTimeMs() < current.getAsOfMs())) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The cut was taken before that of version " + current.getNumber()
                             + ". Take a new one, and read the inputs again; only a rollback brings older data back");
+        }
+        if (!streamed) {
+            // No write lies below the ends, so any cut up to them is as good as this one.
+            cut = IntStream.range(0, ends.size())
+                    .mapToObj(i -> Math.min(begin.getCut(i), ends.get(i)))
+                    .toList();
         }
         return with(begin, cut, Math.max(current.getAsOfMs(), Math.min(begin.getTimeMs(), nowMs)));
     }
@@ -245,16 +250,14 @@ final class Cuts {
                         .max()
                         .orElse(SLACK_MS)
                 : SLACK_MS;
+        DoubtfulSpan doubtful = new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin.hasExported());
         if (survey.dataset.getSpec().getKeyColumnsCount() == 0) {
-            // Opaque values take no additions.
-            return find(survey, begin, timeMs, -earlyMs);
+            // Opaque values take no additions, so only what lies below the current version's cut is read.
+            return find(survey, begin, timeMs, -earlyMs).thenComposeAsync(cut -> doubtful.cut(cut, cut), loop);
         }
         return find(survey, begin, timeMs, -SLACK_MS)
                 .thenCombine(find(survey, begin, timeMs, SLACK_MS), Map::entry)
-                .thenComposeAsync(
-                        span -> new DoubtfulSpan(world, survey.dataset, timeMs, earlyMs, begin.hasExported())
-                                .cut(span.getKey(), span.getValue()),
-                        loop);
+                .thenComposeAsync(span -> doubtful.cut(span.getKey(), span.getValue()), loop);
     }
 
     /** How much earlier than the time a log node can have stamped a write that was sent after it. */

@@ -8,12 +8,16 @@ import dev.tarn.proto.BeginPush;
 import dev.tarn.proto.ClockDoubt;
 import dev.tarn.proto.CreateDataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.Manifest;
 import dev.tarn.proto.Nothing;
+import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Push;
 import dev.tarn.proto.Reply;
+import dev.tarn.proto.SealPush;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -106,6 +110,25 @@ class CutsTest {
         assertThat(push.getAsOfMs()).isLessThanOrEqualTo(cluster.wallMs());
         assertThatThrownBy(() -> begin(taken.clone().addAllCut(List.of(first + 100, 0L, 0L))))
                 .hasMessageContaining("not one of this dataset's");
+    }
+
+    @Test
+    void aCutOfBytesIsNeverRaisedPastAWriteFromAfterItsTime() {
+        long datedMs = cluster.wallMs();
+        write();
+        long later = write();
+        begin(at(datedMs).setTaken(true).addAllCut(List.of(later + 1, 0L, 0L)));
+        Manifest.Builder manifest =
+                Manifest.newBuilder().addAllPartitions(Collections.nCopies(3, PartitionManifest.getDefaultInstance()));
+        cluster.run(FakeCluster.command()
+                .setSealPush(SealPush.newBuilder()
+                        .setPushId(lastPush)
+                        .setConfirmed(true)
+                        .setManifest(manifest)));
+        cluster.loop.runUntil(
+                20_000, () -> States.currentVersion(cluster.dataset()).getPushId() == lastPush);
+        assertThatThrownBy(() -> begin(at(datedMs + 5_000))).hasMessageContaining("before the cut of version 1");
+        assertThat(begin(at(datedMs + 15_000)).getCut(0)).isGreaterThan(later);
     }
 
     @Test

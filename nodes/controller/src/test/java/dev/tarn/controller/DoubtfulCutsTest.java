@@ -180,4 +180,37 @@ class DoubtfulCutsTest {
         long written = write(DELETE);
         assertThat(begin(taken).getCut(0)).isLessThanOrEqualTo(written);
     }
+
+    private BeginPush.Builder takeCut() {
+        long mark = cluster.join(cluster.admin.append(STREAM, 0, HEARTBEAT.toByteArray()));
+        BeginPush.Builder taken = at(cluster.wallMs()).setTaken(true).addCut(mark);
+        cluster.loop.runFor(1_000);
+        return taken;
+    }
+
+    @Test
+    void anOlderCutIsRefusedBeforeAnyWriteToo() {
+        BeginPush.Builder monday = takeCut();
+        begin(takeCut());
+        activate();
+        assertThatThrownBy(() -> begin(monday)).hasMessageContaining("before that of version 1");
+    }
+
+    @Test
+    void aRestoreRefusesOnlyACutFromBeforeItsExport() {
+        BeginPush.Builder before = takeCut();
+        Exported.Builder exported = Exported.newBuilder().setAsOfMs(cluster.wallMs());
+        BeginPush.Builder after = takeCut();
+        begin(BeginPush.newBuilder().setExported(exported));
+        activate();
+        assertThatThrownBy(() -> begin(before)).hasMessageContaining("before that of version 1");
+        assertThat(begin(after).getAsOfMs()).isEqualTo(after.getTimeMs());
+    }
+
+    @Test
+    void aCutTakenAfterAVersionBeganIsNewerWhateverThatVersionsTime() {
+        begin(at(cluster.wallMs() + 60_000));
+        activate();
+        assertThat(begin(takeCut()).getStage()).isEqualTo(Push.Stage.WRITING);
+    }
 }

@@ -1,0 +1,18 @@
+# W109: a dataset without streamed writes took a cut older than its version's
+
+**Found by** a tester, a model, who tried to break the fix of H44.
+
+**How it showed.** Monday's job took its cut and was slow, and Tuesday's was pushed first. Monday's push went through, and its rows
+were served under Tuesday's as-of time. After a restore of plain puts and deletes, such a push undid saved writes.
+
+**Cause.** H44's fix left out the comparison of offsets until the dataset takes a write, and the cut's time was raised to the
+version's, so nothing was compared.
+
+**Fix.** Such a dataset refuses a cut that lies before the version's by both its offsets and its time.
+
+**Options.** Offsets alone would bring H44 back: a version as of a time, or a restored one, has the stream's ends for its cut, however
+old its data is. The time alone would refuse a new cut after a version whose time lies ahead.
+
+**Cost.** None.
+
+**Test.** `DoubtfulCutsTest.anOlderCutIsRefusedBeforeAnyWriteToo` and `aRestoreRefusesOnlyACutFromBeforeItsExport`. Both failed before.
