@@ -35,8 +35,7 @@ were paused. It gave a lost value to a session that had since overwritten it, al
 **Options.** A count of losses in tokens would be refused by earlier clients, and would have to be in requests and caches too. It leaves the stale
 writer as it is. A jump of the offsets would need no client's help, but every check of the log takes a gap for damage.
 
-**Limits.** It needs format 3 and an upgraded writer, though the reader and the stale server may be older. The log answers a stale writer from its
-own control state, so a leader that has heard no controller or informed server since the acceptance lets it pass. An existing Kafka does too ([O5](O5-existing-kafka.md)).
+**Limits.** It needs format 3 and an upgraded writer, though the reader and the stale server may be older. An existing Kafka lets a stale writer pass ([O5](O5-existing-kafka.md)).
 
 **Cost.** `accept-loss` is refused during a canary, which has the next number. Without a halted replica it takes 2.5 s longer, in which sessions' reads
 wait. Clients fetch their cached values again. While the controllers are down, a session's write takes 10 ms and one append more. Log nodes look
@@ -57,10 +56,31 @@ was sent again wrote a count of losses that was one too high, which only made re
 
 **Test.** `LostRecordsCommandsTest.aHeartbeatFollowsTheRecordOfAnAcceptance` and `anAcceptanceThatIsSentAgainCountsOnce`, which failed before.
 
+## A log leader that had not heard either
+
+**How it showed.** On real processes. A gateway and the server with the lost records were paused through `accept-loss`. The log then restarted with no
+controller or other server up. The gateway woke and wrote 11 in a session. With the log paused, the server woke and gave that session 10.
+
+**Cause.** The log answered a stale writer from its own control state, which starts empty.
+
+**Fix.** Leaders and followers note each acceptance's heartbeat in their stamp before they append it, and answer by the higher of the two counts. A node takes its
+peers' notes when it starts, as its copy may begin after a trim or come from their files. A user's batch may have no such heartbeat, even among others.
+
+**Wrong guess.** The first script had the stale server up as the log restarted. The log then finds it ahead and holds the stream back, so that was safe already.
+
+**Cost.** Each batch's first record is looked at, and parsed if it has at most 32 bytes. That was not timed. The stamp and `DiskReport` have a new field, which earlier
+releases ignore. If an `accept-loss` fails after its heartbeat and is never repeated, the note stays too high until the next one. A session's write to that dataset then has
+an unknown outcome whenever its writer's control state is old.
+
+**Test.** `LostOffsetsTest.alsoByANodeThatHasOnlyCopiedTheAcceptance`, and a case in `UserAppendsTest`. Both fail without the change. Only the run above covers the calls from Kafka's replication.
+
+**Rerun.** All three stamps had the note, and the write's outcome was unknown. Once the gateway had heard, its writes were saved with the controllers down.
+With one log node emptied at the restart, the log waited for the servers, so no run shows a node taking its peers' notes.
+
 ## What stays open
 
-A writer that has missed the acceptance gives its session the old version and a position of the new history. If it is of an earlier release it asks
-nobody, and a log leader that has missed the acceptance too lets it pass. A server that has the lost records, and hears of nobody, then answers from those.
+A writer of an earlier release that has missed the acceptance gives its session the old version and a position of the new history, and asks
+nobody. A server that has the lost records, and hears of nobody, then answers from those.
 
 **Why that server can't tell.** It gets the same request, in the same state, if nothing was ever lost, it is merely cut off, and the session's write
 is one that it has. There it is promised to answer: a region that is cut off, or whose log is down, serves the sessions whose writes it has. An
@@ -69,8 +89,5 @@ earlier release's write and token carry nothing more, and the log can't tell its
 **Tried.** A lease: a replica that lags by over 10 s refuses every key with a session's position. The test below then passed, as did the rest of `AcceptedLossTest` and `ScenarioTest`.
 But it is the refusal of the other case too. Ten seconds into any cut or outage of the log it would fail those sessions, and each Redis connection is one. An acceptance would also
 have to wait the lease out. That cost follows from the rule, and was not measured. It is worse than the bug, so the change was dropped.
-
-**Not tried.** For a writer of this release, log nodes could note each acceptance's heartbeat on disk as they copy it, and answer from that. It
-means looking into every batch that a follower takes, and does nothing for earlier writers.
 
 **Test.** `AcceptedLossTest.norOneWhoseWriterHasNotHeardEither` is expected to fail. It reads 10 after the session has written 11.

@@ -139,7 +139,7 @@ class AcceptedLossTest {
         });
     }
 
-    /** This log doesn't tell a writer what it has missed, as a leader that has missed it too doesn't. */
+    /** This log doesn't tell a writer what it has missed, so the writer stands for an earlier release's, which doesn't ask. */
     @Test
     @KnownBug(value = "W56", failsWith = "the session's own write")
     void norOneWhoseWriterHasNotHeardEither() {

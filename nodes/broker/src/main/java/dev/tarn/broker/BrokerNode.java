@@ -116,6 +116,7 @@ public final class BrokerNode implements RunningNode {
         health = new Health(node.name());
         Copies copies = new Copies(disk, files, () -> kafka().flatMap(EmbeddedKafka::logs));
         servers = () -> Testimony.servers(cluster, state.get());
+        AcceptedLosses acceptedLosses = new AcceptedLosses(layout, disk);
         parts = new NodeParts(
                 layout,
                 node,
@@ -129,7 +130,8 @@ public final class BrokerNode implements RunningNode {
                 new Room(space, () -> kafka().flatMap(EmbeddedKafka::logs).orElse(List.of())),
                 new Notes(disk, health, transport, servers, () -> kafka().flatMap(EmbeddedKafka::placement)),
                 new Confirmations(disk),
-                new LostOffsets(layout, state, transport.loop()::nowMs, this::isProvenToLead),
+                acceptedLosses,
+                new LostOffsets(layout, state, acceptedLosses, transport.loop()::nowMs, this::isProvenToLead),
                 new StrandedIds(layout, timekeeper::standing, timekeeper::nowMs),
                 new LossFence(layout, state, disk.stamp().getPossibleLossMs()),
                 cluster.nodes(Role.CONTROLLER),

@@ -150,6 +150,7 @@ final class Disk {
                 .setMetadataEpoch(current.getMetadataEpoch())
                 .setMetadataEnd(current.getMetadataEnd())
                 .setDirectoryId(current.getDirectoryId())
+                .putAllAcceptedLosses(current.getAcceptedLossesMap())
                 .putAllFounders(current.getFoundersMap());
     }
 }

@@ -21,6 +21,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.server.util.Scheduler;
 import org.apache.kafka.storage.internals.log.CleanerConfig;
@@ -48,6 +49,9 @@ final class GuardedBroker extends BrokerServer {
 
         /** Why a leader may not append these records, if there is a reason. */
         Optional<ApiException> checkAppend(UnifiedLog log, MemoryRecords records);
+
+        /** Called just before a leader or a follower appends them. */
+        void willAppend(TopicPartition partition, Records records);
 
         /** Why so many bytes may not be appended to the partition's copy, if there is a reason. */
         Optional<String> takeRoom(TopicPartition partition, int bytes, boolean leading);

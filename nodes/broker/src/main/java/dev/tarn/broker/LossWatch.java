@@ -54,7 +54,10 @@ final class LossWatch implements AutoCloseable {
 
     /** Before the broker may lead anything. */
     void beforeStart(boolean overridden) throws IOException, InterruptedException {
-        node.peers().askForEnds().values().forEach(report -> fence.raise(report.getPossibleLossMs()));
+        node.peers().askForEnds().values().forEach(report -> {
+            fence.raise(report.getPossibleLossMs());
+            node.acceptedLosses().learn(report.getAcceptedLossesMap());
+        });
         if (overridden) {
             announce();
         } else if (placement().copies().anyMatch(placement()::isHolder)) {

@@ -30,11 +30,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * offsets may be those of lost records. Any thread may call.
  */
 final class LostOffsets {
-    /** No heartbeat is larger, so few writes need parsing. */
-    private static final int HEARTBEAT_BYTES = 32;
-
     private final KafkaLayout layout;
     private final Supplier<ClusterState> state;
+    private final AcceptedLosses accepted;
     private final LongSupplier monotonicMs;
     private final Leadership leadership;
     private final Map<TopicPartition, Shortfall> shortfalls = new ConcurrentHashMap<>();
@@ -60,9 +58,15 @@ final class LostOffsets {
         boolean isProvenAfter(TopicPartition partition, long monotonicMs);
     }
 
-    LostOffsets(KafkaLayout layout, Supplier<ClusterState> state, LongSupplier monotonicMs, Leadership leadership) {
+    LostOffsets(
+            KafkaLayout layout,
+            Supplier<ClusterState> state,
+            AcceptedLosses accepted,
+            LongSupplier monotonicMs,
+            Leadership leadership) {
         this.layout = layout;
         this.state = state;
+        this.accepted = accepted;
         this.monotonicMs = monotonicMs;
         this.leadership = leadership;
     }
@@ -71,18 +75,21 @@ final class LostOffsets {
     Optional<ApiException> objection(TopicPartition partition, long end, MemoryRecords records) {
         return layout.parse(partition.topic())
                 .filter(topic -> topic.kind() == Topic.Kind.STREAM)
-                .map(topic -> datasets().get(topic.datasetId()))
-                .filter(known ->
-                        partition.partition() < known.dataset().getSpec().getPartitions())
-                .flatMap(known -> objection(known, partition, end, records));
+                .flatMap(topic -> objection(topic.datasetId(), partition, end, records));
     }
 
-    private Optional<ApiException> objection(Known known, TopicPartition partition, long end, MemoryRecords records) {
-        long cut = States.reached(known.dataset(), partition.partition());
-        if (end < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
-            return Optional.of(refusal(partition, cut));
+    private Optional<ApiException> objection(
+            long datasetId, TopicPartition partition, long end, MemoryRecords records) {
+        int losses = accepted.of(datasetId);
+        Known known = datasets().get(datasetId);
+        if (known != null && partition.partition() < known.dataset().getSpec().getPartitions()) {
+            long cut = States.reached(known.dataset(), partition.partition());
+            if (end < cut && !areAll(records, StreamRecord::hasHeartbeat)) {
+                return Optional.of(refusal(partition, cut));
+            }
+            losses = Math.max(losses, known.losses());
         }
-        return known.losses() > 0 && missesALoss(records, known.losses())
+        return losses > 0 && missesALoss(records, losses)
                 ? Optional.of(new PolicyViolationException(
                         "The log has lost records of " + partition + ", and this writer hasn't heard of an acceptance"))
                 : Optional.empty();
@@ -103,15 +110,9 @@ final class LostOffsets {
     }
 
     private static boolean missesALoss(Record record, int losses) {
-        if (!record.hasValue() || record.valueSize() > HEARTBEAT_BYTES) {
-            return false;
-        }
-        try {
-            StreamRecord mark = StreamRecord.parseFrom(record.value());
-            return mark.hasLossesAccepted() && mark.getLossesAccepted() < losses && !mark.getAcceptsLoss();
-        } catch (InvalidProtocolBufferException malformed) {
-            return false;
-        }
+        return AcceptedLosses.heartbeat(record)
+                .filter(mark -> mark.hasLossesAccepted() && mark.getLossesAccepted() < losses && !mark.getAcceptsLoss())
+                .isPresent();
     }
 
     /** A leader that was deposed without knowing it ends below later cuts too, and its writers should try the new one. */

@@ -21,6 +21,7 @@ record NodeParts(
         Room room,
         Notes notes,
         Confirmations confirmations,
+        AcceptedLosses acceptedLosses,
         LostOffsets lostOffsets,
         StrandedIds strandedIds,
         LossFence fence,

@@ -11,6 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,11 @@ final class Refusals implements GuardedBroker.Rules {
                 .or(() -> node.lostOffsets().objection(partition, log.logEndOffset(), records))
                 .or(() -> node.strandedIds().objection(log, records))
                 .or(() -> takeRoom(partition, records.sizeInBytes(), true).map(PolicyViolationException::new));
+    }
+
+    @Override
+    public void willAppend(TopicPartition partition, Records records) {
+        node.acceptedLosses().note(partition, records);
     }
 
     @Override

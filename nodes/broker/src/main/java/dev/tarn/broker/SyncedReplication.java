@@ -171,6 +171,7 @@ final class SyncedReplication extends ReplicaManager {
                         .flatMap(log -> rules.checkAppend(log, records))
                         .ifPresentOrElse(
                                 why -> results.put(partition, refusal(why)), () -> fitting.put(partition, records)));
+        fitting.forEach((partition, records) -> rules.willAppend(partition.topicPartition(), records));
         results.putAll(CollectionConverters.asJava(super.appendRecordsToLeader(
                 acks,
                 internal,
@@ -317,6 +318,7 @@ final class SyncedReplication extends ReplicaManager {
                         answer.setRecords(MemoryRecords.EMPTY);
                         outOfRoom.put(partition, why);
                     });
+                    rules.willAppend(partition, FetchResponse.recordsOrFail(answer));
                 }
             });
             rules.confirmations().confirm(dropping);

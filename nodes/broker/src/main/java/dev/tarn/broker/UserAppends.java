@@ -34,7 +34,7 @@ final class UserAppends {
                 return dataset.flatMap(known -> States.push(known, topic.pushId()))
                         .flatMap(UserAppends::objection);
             }
-            if (LossFence.endsAHold(records)) {
+            if (LossFence.endsAHold(records) || AcceptedLosses.acceptedBy(records) > 0) {
                 return Optional.of("Only a controller may accept a loss");
             }
             return dataset.flatMap(known -> refusal(state, known, records))

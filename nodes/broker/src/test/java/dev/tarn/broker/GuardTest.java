@@ -127,6 +127,7 @@ class GuardTest {
         KafkaLayout layout = new KafkaLayout(cluster);
         KafkaFiles files = new KafkaFiles(cluster, self);
         Disk disk = Disk.open(cluster.id(), self, files);
+        AcceptedLosses losses = new AcceptedLosses(layout, disk);
         Roster roster = new Roster(cluster, self, Optional::empty);
         Health health = new Health(self.name(), pastTheGracePeriod());
         Transport peers = Reflection.newProxy(
@@ -154,7 +155,8 @@ class GuardTest {
                 new Room(files.dir().toFile(), List::of),
                 new Notes(disk, health, peers, List::of, Optional::empty),
                 new Confirmations(disk),
-                new LostOffsets(layout, ClusterState::getDefaultInstance, () -> 0, (_, _) -> false),
+                losses,
+                new LostOffsets(layout, ClusterState::getDefaultInstance, losses, () -> 0, (_, _) -> false),
                 new StrandedIds(layout, ClockReport::getDefaultInstance, () -> 0),
                 new LossFence(layout, ClusterState::getDefaultInstance, 0),
                 List.of(),

@@ -7,9 +7,14 @@ import dev.tarn.log.Topic;
 import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.DatasetSpec;
+import dev.tarn.proto.DiskReport;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.StreamRecord;
 import dev.tarn.proto.Version;
+import dev.tarn.protocol.config.ClusterConfig;
+import dev.tarn.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -20,7 +25,9 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LostOffsetsTest {
     private static final StreamRecord WRITE =
@@ -42,8 +49,19 @@ class LostOffsetsTest {
     private ClusterState state = CUT_AT_TEN;
     private long nowMs = 100;
     private long provenMs = 100;
-    private final LostOffsets lost =
-            new LostOffsets(layout, () -> state, () -> nowMs, (_, afterMs) -> provenMs > afterMs);
+    private Disk disk;
+    private AcceptedLosses noted;
+    private LostOffsets lost;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws IOException {
+        ClusterConfig cluster = LogNodes.cluster(root, 12000, 3);
+        NodeConfig node = cluster.nodes().getFirst();
+        Files.createDirectories(Path.of(node.dir()));
+        disk = Disk.open(cluster.id(), node, new KafkaFiles(cluster, node));
+        noted = new AcceptedLosses(layout, disk);
+        lost = new LostOffsets(layout, () -> state, noted, () -> nowMs, (_, afterMs) -> provenMs > afterMs);
+    }
 
     @Test
     void onlyHeartbeatsGoBelowACut() {
@@ -81,10 +99,38 @@ class LostOffsetsTest {
                 .isEmpty();
     }
 
+    @Test
+    void alsoByANodeThatHasOnlyCopiedTheAcceptance(@TempDir Path own, @TempDir Path empty) throws IOException {
+        StreamRecord knowsNone = HEARTBEAT.toBuilder().setLossesAccepted(0).build();
+        StreamRecord knowsOne = HEARTBEAT.toBuilder().setLossesAccepted(1).build();
+        start(own);
+        noted.note(stream, batch(knowsOne));
+        assertThat(objection(10, knowsNone)).isEmpty();
+
+        noted.note(
+                stream,
+                batch(HEARTBEAT, knowsOne.toBuilder().setAcceptsLoss(true).build()));
+        assertThat(objection(10, knowsNone)).containsInstanceOf(PolicyViolationException.class);
+
+        start(own);
+        state = ClusterState.getDefaultInstance();
+        assertThat(objection(10, knowsNone)).as("after a restart").isPresent();
+        assertThat(objection(10, WRITE, knowsOne)).isEmpty();
+
+        DiskReport peer = disk.report("log1", 0).build();
+        start(empty);
+        noted.learn(peer.getAcceptedLossesMap());
+        assertThat(objection(10, knowsNone)).as("on a new disk").isPresent();
+    }
+
     private Optional<ApiException> objection(long end, StreamRecord... records) {
+        return lost.objection(stream, end, batch(records));
+    }
+
+    private static MemoryRecords batch(StreamRecord... records) {
         SimpleRecord[] batch = Stream.of(records)
                 .map(record -> new SimpleRecord(record.toByteArray()))
                 .toArray(SimpleRecord[]::new);
-        return lost.objection(stream, end, MemoryRecords.withRecords(Compression.NONE, batch));
+        return MemoryRecords.withRecords(Compression.NONE, batch);
     }
 }

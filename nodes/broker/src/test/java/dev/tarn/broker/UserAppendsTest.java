@@ -54,6 +54,12 @@ class UserAppendsTest {
         assertThat(objection(
                         STREAM, WRITE.toBuilder().setAcceptsLoss(true).build().toByteArray()))
                 .isPresent();
+        StreamRecord acceptance = StreamRecord.newBuilder()
+                .setHeartbeat(true)
+                .setAcceptsLoss(true)
+                .setLossesAccepted(9)
+                .build();
+        assertThat(objection(STREAM, mark, acceptance.toByteArray())).isPresent();
     }
 
     @Test
