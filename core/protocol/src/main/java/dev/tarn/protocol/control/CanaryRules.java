@@ -45,9 +45,13 @@ final class CanaryRules {
     }
 
     /** The caller aborts its push. */
-    static void reject(Dataset.Builder dataset, long offset) {
+    static void reject(ClusterState.Builder state, Dataset.Builder dataset, long offset) {
         Version canary = dataset.getCanary();
         dataset.clearCanary();
-        VersionRules.restore(dataset, offset, States.currentVersion(dataset), canary);
+        if (States.inFormat(state, 3)) {
+            RollbackRules.renumber(dataset, offset, States.currentVersion(dataset), canary);
+        } else {
+            VersionRules.restore(dataset, offset, States.currentVersion(dataset), canary);
+        }
     }
 }

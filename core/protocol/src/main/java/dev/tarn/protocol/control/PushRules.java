@@ -276,16 +276,17 @@ final class PushRules {
                 failure.clearDuplicateKey();
             }
         }
-        abort(dataset, offset, abort.getPushId(), failure.build());
+        abort(state, dataset, offset, abort.getPushId(), failure.build());
     }
 
-    static void abort(Dataset.Builder dataset, long offset, long pushId, PushFailure failure) {
+    static void abort(
+            ClusterState.Builder state, Dataset.Builder dataset, long offset, long pushId, PushFailure failure) {
         Push push = require(dataset, pushId);
         if (push.getStage() == Push.Stage.ACTIVATED) {
             throw Rejections.conflict("The push is already version " + push.getVersion() + "; roll back to undo it");
         }
         if (CanaryRules.onTrial(dataset, pushId)) {
-            CanaryRules.reject(dataset, offset);
+            CanaryRules.reject(state, dataset, offset);
         }
         if (States.running(push)) {
             markAborted(dataset, push, failure);

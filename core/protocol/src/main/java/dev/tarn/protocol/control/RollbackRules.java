@@ -76,17 +76,22 @@ final class RollbackRules {
             throw Rejections.conflict("Region " + dataset.getCanary().getCanaryRegion() + " is trying a push of "
                     + name(dataset) + ". End that first, with `tarn abort`");
         }
-        Optional<Version> wayBack = previous(dataset, oldest);
-        Version renewed = VersionRules.restore(dataset, offset, oldest, States.currentVersion(dataset));
-        dataset.setLossVersion(renewed.getNumber());
-        // A version of format 1 names none, and has now lost the number by which it is found.
-        wayBack.ifPresent(version ->
-                dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(version.getPushId()));
+        dataset.setLossVersion(renumber(dataset, offset, oldest, States.currentVersion(dataset)));
         alike.stream()
                 .filter(version -> !version.equals(oldest))
                 .forEach(version ->
                         dataset.removeVersions(dataset.getVersionsList().indexOf(version)));
         VersionRules.dropUnneeded(dataset);
+    }
+
+    /** {@link VersionRules#restore}, after which a plain rollback leads where it did. Returns the new number. */
+    static long renumber(Dataset.Builder dataset, long offset, Version kept, Version newest) {
+        Optional<Version> wayBack = previous(dataset, kept);
+        Version renewed = VersionRules.restore(dataset, offset, kept, newest);
+        // A version of format 1 names none, and has now lost the number by which it is found.
+        wayBack.ifPresent(version ->
+                dataset.getVersionsBuilder(dataset.getVersionsCount() - 1).setPreviousPush(version.getPushId()));
+        return renewed.getNumber();
     }
 
     private static void retireCheckpointsOfOthers(Dataset.Builder dataset, long beneath) {

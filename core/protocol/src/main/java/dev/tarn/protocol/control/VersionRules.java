@@ -40,6 +40,7 @@ final class VersionRules {
         }
         if (dataset.hasCanary() && !CanaryRules.onTrial(dataset, push.getId())) {
             PushRules.abort(
+                    state,
                     dataset,
                     offset,
                     dataset.getCanary().getPushId(),

@@ -23,6 +23,7 @@ import dev.tarn.proto.Push;
 import dev.tarn.proto.RegionProgress;
 import dev.tarn.proto.SealPush;
 import dev.tarn.proto.SetDrained;
+import dev.tarn.proto.TryPush;
 import dev.tarn.proto.Version;
 import dev.tarn.protocol.Limits;
 import java.util.List;
@@ -101,6 +102,38 @@ class ControlFoldTest {
                 .as("after a restore of such a push")
                 .isPresent();
         assertThat(WriteRefusals.ofEvent(state, "people", 100)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anAbortedCanaryLeavesAVersionOfTheFirstFormatItsWayBack(int format) {
+        run(begin(1, 100, 10));
+        finish(1);
+        run(begin(2, 200, 20));
+        finish(2);
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build(), 2));
+        if (format == 3) {
+            fold(ControlFold.RAISE_FORMAT);
+        }
+        run(begin(3, 300, 30));
+        Command.Builder held = seal(3, 1000);
+        held.getSealPushBuilder().setHold(true);
+        run(held);
+        run(command().setTryPush(TryPush.newBuilder().setPushId(3).setRegion("west")));
+        REGIONS.forEach(region -> heartbeat(region, 3L));
+        activate(3);
+        run(command().setAbortPush(AbortPush.newBuilder().setPushId(3)));
+
+        if (format == 3) {
+            run(command().setRollBackFrom(4));
+            assertThat(current().getPushId()).isEqualTo(1);
+        } else {
+            assertThat(current().hasPreviousPush())
+                    .as("as release 0.2.0 folds it")
+                    .isFalse();
+        }
     }
 
     @Test
