@@ -125,6 +125,11 @@ public final class Schemas {
         return value(currentId());
     }
 
+    /** Whether any schema has a field without which updates make no row. */
+    public boolean requiresFields() {
+        return parsableIds().anyMatch(id -> !value(id).getFields().stream().allMatch(Types::isOptional));
+    }
+
     /** The type of a key column or a field, in the newest schema that has it. */
     public Optional<Schema> fieldType(String name) {
         return newestField(name).map(Schema.Field::schema);
