@@ -14,3 +14,11 @@ time in 1970. Such a file is valid and says so to every reader, so it is loaded 
 **Cost.** A dataset that has such a column as a time of day refuses the next file, and the column needs a new name.
 
 **Test.** Two cases of `ParquetWritersTest`, which failed before.
+
+## Categories and levels of a MultiIndex
+
+**Found by** a tester, a model. Such durations still loaded as times of day, as the metadata gives only the type of the category's codes.
+
+**Fix.** They are refused. 90 s is stored as 90, 90,000 or 90,000,000, by its unit, under the same metadata, so no reading is right for all.
+
+**Test.** A case in `ParquetWritersTest.refusesDurationsThatFastparquetHasNotScaled`, which failed before.

@@ -23,6 +23,8 @@ pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype="timedelta64[ns]")}).to
 for unit in ("ns", "ms"):
     frame = pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype=f"timedelta64[{unit}]")})
     frame.to_parquet(OUT / f"wait-fastparquet-{unit}.parquet", engine="fastparquet")
+frame = pd.DataFrame({"id": [1], "wait": pd.Series([WAIT], dtype="timedelta64[ns]").astype("category")})
+frame.to_parquet(OUT / "wait-fastparquet-category.parquet", engine="fastparquet")
 pl.DataFrame({"id": [1], "wait": [WAIT]}).write_parquet(OUT / "wait-polars.parquet")
 duckdb.sql(f"copy (select 1::bigint id, interval 90 second wait) to '{OUT}/wait-duckdb.parquet'")
 arrow("wait-seconds", wait=pa.array([WAIT], pa.duration("s")))

@@ -119,9 +119,18 @@ final class ParquetUnits {
     private static @Nullable ChronoUnit pandasUnit(JsonNode pandas, ColumnSchema column) {
         for (JsonNode described : pandas.path("columns")) {
             String type = described.path("numpy_type").asText();
-            if (type.startsWith("timedelta64")
-                    && described.path("field_name").asText().equals(column.name())
-                    && column.logicalType() instanceof LogicalType.TimeType) {
+            if (!described.path("field_name").asText().equals(column.name())
+                    || !(column.logicalType() instanceof LogicalType.TimeType)) {
+                continue;
+            }
+            if (described.path("pandas_type").asText().equals("categorical")
+                    && pandas.path("creator").path("library").asText().equals("fastparquet")) {
+                throw new TarnException(
+                        ErrorCode.INVALID,
+                        "the column " + column.name() + " holds durations as a category or a level of a MultiIndex,"
+                                + " whose unit fastparquet doesn't record. Make it a plain column of timedelta64[us]");
+            }
+            if (type.startsWith("timedelta64")) {
                 if (type.endsWith("[ms]") || type.endsWith("[s]")) {
                     throw new TarnException(
                             ErrorCode.INVALID,

@@ -49,6 +49,7 @@ class ParquetWritersTest {
     @Test
     void refusesDurationsThatFastparquetHasNotScaled() {
         assertThatThrownBy(() -> load("wait-fastparquet-ms")).hasMessageContainingAll("column wait", "timedelta64[us]");
+        assertThatThrownBy(() -> load("wait-fastparquet-category")).hasMessageContainingAll("column wait", "category");
     }
 
     @Test
