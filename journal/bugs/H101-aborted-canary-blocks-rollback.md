@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `ControlFoldTest.anAbortedCanaryLeavesAVersionOfTheFirstFormatItsWayBack`, whose case of format 3 failed before.
+
+**Rerun.** Its script no longer shows it, in one run.

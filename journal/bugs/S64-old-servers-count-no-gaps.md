@@ -14,3 +14,5 @@ After its restore, a saved `set` of an unfinished key was gone, and a late put r
 **Cost.** From such servers, a streamed dataset with a required field or `--order-by` needs `--confirm` even if nothing is missing. A page is 3 bytes longer.
 
 **Test.** `BackupGapsTest.whatAnOlderServerDoesNotCountMayBeMissing`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run.
