@@ -3,6 +3,7 @@ package dev.tarn.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.FileNotFoundException;
@@ -10,8 +11,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has become of a micro-batch, in the query's checkpoint. Each note is the name of an empty file, which any file
- * system makes in one step: BATCH-is-PLAN first, BATCH-FROM-UNTIL before an attempt, and BATCH-saved after the last.
+ * system makes in one step: BATCH-is-PLAN first, then BATCH-to-DATASET, BATCH-FROM-UNTIL before an attempt, and
+ * BATCH-saved after the last. BATCH-by-TIME then says by when all was saved, on the log's clock.
  *
  * <p>A batch's number alone names no rows, since a repair of the checkpoint gives it to others. Its plan does: a hash of
  * the query's id and of the offsets that Spark wrote down for it.
@@ -33,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchNotes {
     private static final String FOLDER = "tarn-1";
     private static final Pattern NOTE =
-            Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18}))");
+            Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18})"
+            + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18}))");
 
     private static final String WATCH = "ids-";
 
@@ -49,8 +55,23 @@ final class BatchNotes {
 
         boolean saved;
 
+        /** Empty if a release before 0.3.0 ran the batch. Two drivers can leave two. */
+        final Set<Long> datasets = new HashSet<>();
+
+        long savedByMs = Long.MAX_VALUE;
+
         boolean wrote() {
             return saved || !attempts.isEmpty();
+        }
+
+        boolean wentElsewhere(long datasetId) {
+            return datasets.stream().anyMatch(other -> other != datasetId);
+        }
+
+        /** Whether the writes include this batch and all before it. */
+        boolean isAmong(SavedWrites writes) {
+            long lastAttemptMs = attempts.stream().mapToLong(Attempt::untilMs).max().orElse(Long.MAX_VALUE);
+            return !wentElsewhere(writes.getDatasetId()) && Math.min(savedByMs, lastAttemptMs) < writes.getBeforeMs();
         }
     }
 
@@ -59,6 +80,7 @@ final class BatchNotes {
     private final Path folder;
     private final String query;
     private final long batch;
+    private final boolean mayRepeat;
     private final Noted own;
 
     /** @param mayRepeat whether rows may be written that a batch has written which Spark no longer knows */
@@ -67,6 +89,7 @@ final class BatchNotes {
         this.checkpoint = new Path(checkpoint);
         this.query = query;
         this.batch = batch;
+        this.mayRepeat = mayRepeat;
         folder = new Path(checkpoint, FOLDER);
         files = folder.getFileSystem(hadoop);
         files.mkdirs(folder);
@@ -74,7 +97,7 @@ final class BatchNotes {
         if (plan == null) {
             throw replaced();
         }
-        own = keepOwn(list().tailMap(batch, true), mayRepeat);
+        own = keepOwn(list().tailMap(batch, true));
         if (own.paths.isEmpty()) {
             create("is-" + plan);
             own.plan = plan;
@@ -128,6 +151,47 @@ final class BatchNotes {
         return own.plan;
     }
 
+    /**
+     * Notes which dataset the batch goes to. Throws if the query has fed another, as before a restore, and rows could
+     * be missing or count twice.
+     *
+     * @param restored what the dataset is sure to have of an earlier one
+     * @param confirmed whether to go on even so
+     */
+    void feed(long datasetId, SavedWrites restored, boolean confirmed) throws IOException {
+        if (own.datasets.equals(Set.of(datasetId))) {
+            return;
+        }
+        var previous = list().lowerEntry(batch);
+        boolean moved = own.wentElsewhere(datasetId);
+        List<String> doubts = new ArrayList<>();
+        if (previous != null && previous.getValue().wentElsewhere(datasetId) && !previous.getValue().isAmong(restored)) {
+            doubts.add("Nothing shows that this one has the batches before " + batch + ". Only a .backup or an Avro"
+                    + " export from after them can, if it is pushed without --as-of.");
+        }
+        if (moved && own.wrote() && !mayRepeat) {
+            doubts.add("It stopped within batch " + batch + ". This one may have any part of that, whose additions and"
+                    + " appends would count twice.");
+        }
+        if (!doubts.isEmpty() && !confirmed) {
+            throw new TarnException(
+                    ErrorCode.CONFLICT,
+                    "The query of " + checkpoint + " has fed another dataset, as before a restore. "
+                            + String.join(" ", doubts) + " Start a new checkpoint at the first rows that the dataset"
+                            + " lacks. Or accept that, and run once with the option confirm");
+        }
+        if (moved) {
+            // This dataset's log knows nothing of those attempts.
+            for (Path note : own.paths) {
+                if (!note.getName().startsWith(batch + "-is-")) {
+                    files.delete(note, false);
+                }
+            }
+            own.attempts.clear();
+        }
+        create("to-" + HexFormat.of().toHexDigits(datasetId));
+    }
+
     /** Returns the other attempts, of any driver. It looks after it has written, so of two drivers one sees the other. */
     List<Attempt> add(Attempt attempt) throws IOException {
         create(attempt.fromMs() + "-" + attempt.untilMs());
@@ -148,8 +212,13 @@ final class BatchNotes {
         }
     }
 
+    /** Without it, only an export from after the end of the last attempt is known to have the batch. */
+    void savedBy(long timeMs) throws IOException {
+        create("by-" + timeMs);
+    }
+
     /** Of the notes from this batch on, deletes those of batches that a repair has taken from Spark. */
-    private Noted keepOwn(NavigableMap<Long, Noted> notes, boolean mayRepeat) throws IOException {
+    private Noted keepOwn(NavigableMap<Long, Noted> notes) throws IOException {
         Noted kept = new Noted();
         List<Noted> dropped = new ArrayList<>();
         for (var entry : notes.entrySet()) {
@@ -202,6 +271,10 @@ final class BatchNotes {
                 noted.plan = note.group(2);
             } else if (note.group(3) != null) {
                 noted.attempts.add(new Attempt(Long.parseLong(note.group(3)), Long.parseLong(note.group(4))));
+            } else if (note.group("to") != null) {
+                noted.datasets.add(HexFormat.fromHexDigitsToLong(note.group("to")));
+            } else if (note.group("by") != null) {
+                noted.savedByMs = Math.min(noted.savedByMs, Long.parseLong(note.group("by")));
             } else {
                 noted.saved = true;
             }

@@ -7,6 +7,7 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.KeyPlacement;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
 import dev.tarn.push.SchemaPlan;
 import dev.tarn.push.write.IdReplay;
 import dev.tarn.push.write.IdReplay.Sent;
@@ -79,28 +80,29 @@ final class StreamSink implements Sink {
             }
             String plan = notes.plan();
             String name = plan != null ? plan : query + "/" + batchId;
-            write(
-                    batch,
-                    new StreamRows(
-                            patiently(target, client -> register(client, batch)),
-                            rules,
-                            batch.schema(),
-                            name,
-                            plan == null),
-                    notes);
+            dev.tarn.proto.Dataset dataset = patiently(target, client -> register(client, batch));
+            notes.feed(dataset.getId(), States.restoredWrites(dataset), confirmed);
+            StreamRows rows = new StreamRows(forTasks(dataset), rules, batch.schema(), name, plan == null);
+            write(batch, rows, notes);
             notes.markSaved();
+            notes.savedBy(logTimeMs(rows));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The dataset with the batch's columns, and without the rest of its state, which tasks don't need. */
+    /** The dataset with the batch's columns. */
     private dev.tarn.proto.Dataset register(TarnClient client, Dataset<Row> batch) {
         Schema columns = SparkType.row(batch.schema()).schema();
         SchemaPlan plan = SchemaPlan.forWrites(
                 await(client.admin().describe(target.dataset())), rules, () -> Map.of(columns, "The data frame"));
         plan.register(client.admin());
-        return plan.dataset().toBuilder()
+        return plan.dataset();
+    }
+
+    /** Without the state that tasks don't need. */
+    private static dev.tarn.proto.Dataset forTasks(dev.tarn.proto.Dataset dataset) {
+        return dataset.toBuilder()
                 .clearPlacements()
                 .clearVersions()
                 .clearPushes()

@@ -10,6 +10,7 @@ import dev.tarn.proto.Manifest;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.proto.Placement;
 import dev.tarn.proto.Push;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.proto.Region;
 import dev.tarn.proto.RegionPlacement;
 import dev.tarn.proto.Server;
@@ -357,6 +358,13 @@ public final class States {
                 .addAllUnshownSchemas(dataset.getUnshownSchemasList())
                 .setQuota(dataset.getQuota())
                 .build();
+    }
+
+    /** What the current version is sure to have of an earlier dataset; empty if nothing. */
+    public static SavedWrites restoredWrites(Dataset dataset) {
+        return pushBeneath(dataset, currentVersion(dataset).getPushId())
+                .orElse(Push.getDefaultInstance())
+                .getRestoredWrites();
     }
 
     /** The push itself, or the one that a checkpoint lies over. */
