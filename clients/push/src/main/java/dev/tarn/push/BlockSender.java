@@ -5,8 +5,11 @@ import dev.tarn.log.Topic;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ final class BlockSender {
     private final Topic topic;
     private final long windowBytes;
     private final Queue<Send> waiting = new ArrayDeque<>();
+    private final Set<CompletableFuture<Long>> appending = new LinkedHashSet<>();
     private long bytesInFlight;
     private volatile @Nullable TarnException stopped;
 
@@ -41,10 +45,20 @@ final class BlockSender {
         return bytesInFlight < windowBytes;
     }
 
-    /** Fails all blocks that have not been sent yet, and all later ones. */
+    /** Fails all blocks that have not been saved yet, and all later ones. */
     void stop(TarnException reason) {
         stopped = reason;
         admit(0);
+        cancelAppends();
+    }
+
+    /** The log would try a deleted topic for minutes, while other pushes wait for the room. */
+    private void cancelAppends() {
+        List<CompletableFuture<Long>> open;
+        synchronized (this) {
+            open = List.copyOf(appending);
+        }
+        open.forEach(append -> append.cancel(false));
     }
 
     private void admit(long freedBytes) {
@@ -64,11 +78,21 @@ final class BlockSender {
         TarnException reason = stopped;
         CompletableFuture<Long> appended =
                 reason == null ? log.append(topic, send.partition, send.block) : CompletableFuture.failedFuture(reason);
+        synchronized (this) {
+            appending.add(appended);
+        }
+        if (stopped != null) {
+            // The stop may have come too early to see it.
+            appended.cancel(false);
+        }
         appended.whenComplete((offset, failure) -> {
+            synchronized (this) {
+                appending.remove(appended);
+            }
             if (failure == null) {
                 send.saved.complete(offset);
             } else {
-                send.saved.completeExceptionally(failure);
+                send.saved.completeExceptionally(Objects.requireNonNullElse(stopped, failure));
             }
             admit(send.block.length);
         });

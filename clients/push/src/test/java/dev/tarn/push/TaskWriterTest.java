@@ -117,6 +117,20 @@ class TaskWriterTest {
     }
 
     @Test
+    void anAbortEndsATaskThatWaitsForTheLogAndGivesUpItsBlocks() {
+        PushTarget target = new PushTarget(1, 2, 1);
+        BlockSender sender = new BlockSender(log, target.topic(), MEMORY_BYTES);
+        TaskWriter task = new TaskWriter(sender, target, 1, MEMORY_BYTES);
+        task.put(new byte[1], new byte[1]);
+        CompletableFuture<TaskResult> finished = task.finish();
+
+        sender.stop(new TarnException(ErrorCode.CONFLICT, "overtaken"));
+
+        assertThatThrownBy(() -> finished.getNow(null)).hasMessageContaining("overtaken");
+        assertThat(log.answers.remove().result).isCancelled();
+    }
+
+    @Test
     void theLargestValueFitsALogRecordAndALargerOneIsRefused() {
         TaskWriter task = new TaskWriter(log, new PushTarget(1, 2, 1), 1, 256 << 20);
         task.put(new byte[1], new byte[400_000]);

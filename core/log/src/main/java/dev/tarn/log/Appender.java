@@ -110,6 +110,10 @@ final class Appender implements AutoCloseable {
                 lines.values().forEach(this::send);
                 lines.values().removeIf(Queue::isEmpty);
                 deadlines.check();
+                if (deadlines.onlyCancelledLeft()) {
+                    // It would keep them in its buffer until they expire, if their topic is gone.
+                    dropProducer();
+                }
                 if (producer != null) {
                     stalls.check(producer);
                 }
@@ -147,10 +151,12 @@ final class Appender implements AutoCloseable {
 
     private void send(Queue<Append> line) {
         for (Append append = line.peek(); append != null; append = line.peek()) {
-            if (pacer != null && !pacer.hasRoom() && !append.expired()) {
+            boolean cancelled = append.result.isCancelled();
+            if (pacer != null && !pacer.hasRoom() && !append.expired() && !cancelled) {
                 return;
             }
-            Exception refusal = offer(append);
+            Exception refusal =
+                    cancelled ? new TarnException(ErrorCode.UNAVAILABLE, "The write was cancelled") : offer(append);
             if (refusal == null) {
                 flowingNanos = System.nanoTime();
                 waitingBytes.addAndGet(-append.bytes());

@@ -21,6 +21,7 @@ final class Deadlines {
     private final long limitMs;
     private final List<Open> open = new ArrayList<>();
     private long checkedNanos = System.nanoTime();
+    private boolean cancelled;
 
     Deadlines(Lane lane) {
         limitMs = lane.deliveryTimeoutMs + GRACE_MS;
@@ -42,6 +43,17 @@ final class Deadlines {
                         Appender.unknown(new TimeoutException("no answer in " + limitMs / 1000 + " s")));
             }
         }
-        open.removeIf(append -> append.result.isDone());
+        open.removeIf(append -> {
+            boolean done = append.result.isDone();
+            cancelled |= append.result.isCancelled();
+            return done;
+        });
+    }
+
+    /** True once after appends were cancelled, as soon as no other is open. */
+    boolean onlyCancelledLeft() {
+        boolean left = cancelled && open.isEmpty();
+        cancelled &= !left;
+        return left;
     }
 }

@@ -86,9 +86,15 @@ public final class KafkaLog implements Log {
             if (partition < 0) {
                 throw new TarnException(ErrorCode.INVALID, "There is no partition " + partition);
             }
-            return appender(Lane.of(topic), partition)
-                    .append(names.getUnchecked(topic), topic.identity(), partition, value)
-                    .thenApply(outcome);
+            Lane lane = Lane.of(topic);
+            CompletableFuture<RecordMetadata> appended =
+                    appender(lane, partition).append(names.getUnchecked(topic), topic.identity(), partition, value);
+            CompletableFuture<T> result = appended.thenApply(outcome);
+            if (lane == Lane.BULK) {
+                // Unless the caller has cancelled the result, the append has ended already.
+                result.whenComplete((saved, failure) -> appended.cancel(false));
+            }
+            return result;
         } catch (TarnException refused) {
             return CompletableFuture.failedFuture(refused);
         }

@@ -13,6 +13,8 @@ public interface Log extends AutoCloseable {
      * Completes with the record's offset once two regions have it on disk. One caller's appends to a partition are
      * saved in the order of its calls. Fails with OUTCOME_UNKNOWN when the record may yet be saved; any other code
      * means that it never will be, as with OVERLOADED when too much is waiting.
+     *
+     * <p>Cancelling an append to a batch topic frees what it holds. The record may be saved all the same.
      */
     CompletableFuture<Long> append(Topic topic, int partition, byte[] value);
 

@@ -1,10 +1,12 @@
 package dev.tarn.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class AppenderTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(25);
+
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
 
@@ -87,6 +91,26 @@ class AppenderTest {
                             .join())
                     .isEqualTo(ErrorCode.UNAVAILABLE);
             assertThat(producer.history()).hasSize(1);
+        }
+    }
+
+    @Test
+    void cancelledAppendsLeaveThePacerTheLineAndTheProducer() {
+        MockProducer<byte[], byte[]> next =
+                new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+        try (Appender appender = new Appender(Lane.BULK, unused -> producer.closed() ? next : producer, new Pacer())) {
+            CompletableFuture<?> fillsTheWindow = appender.append("deleted", 0, 0, new byte[16 << 20]);
+            CompletableFuture<?> waits = appender.append("deleted", 0, 0, new byte[1]);
+            await().atMost(PATIENCE).until(() -> !producer.history().isEmpty());
+            waits.cancel(false);
+            fillsTheWindow.cancel(false);
+            await().atMost(PATIENCE).until(producer::closed);
+
+            CompletableFuture<?> other = appender.append("other", 0, 0, new byte[1]);
+            await().atMost(PATIENCE).until(next::completeNext);
+            other.join();
+            assertThat(producer.history()).hasSize(1);
+            assertThat(next.history()).extracting(ProducerRecord::topic).containsExactly("other");
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.log.Log;
-import dev.tarn.log.Topic;
 import dev.tarn.proto.PartitionManifest;
 import dev.tarn.protocol.batch.BlockBuilder;
 import dev.tarn.protocol.batch.BlockTotals;
@@ -9,16 +7,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** A server's attempt at one partition of a push. One thread at a time may call. */
 final class BatchAppender {
-    private final Log log;
-    private final Topic topic;
-    private final int partition;
+    private final BatchPartition log;
     private final BlockBuilder builder;
     private CompletableFuture<Long> endOffset = CompletableFuture.completedFuture(0L);
 
-    BatchAppender(Log log, Topic topic, int partition, long attempt) {
+    BatchAppender(BatchPartition log, long attempt) {
         this.log = log;
-        this.topic = topic;
-        this.partition = partition;
         builder = new BlockBuilder(attempt);
     }
 
@@ -40,6 +34,6 @@ final class BatchAppender {
 
     private void send() {
         endOffset = endOffset.thenCombine(
-                log.append(topic, partition, builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
+                log.append(builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
     }
 }

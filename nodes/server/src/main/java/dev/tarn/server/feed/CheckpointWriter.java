@@ -29,6 +29,7 @@ final class CheckpointWriter {
     private final Activity activity;
 
     private final Activity target;
+    private final BatchPartition batchLog;
     private final StreamWriter writer;
     private final Push push;
     private final HeldVersion source;
@@ -53,6 +54,7 @@ final class CheckpointWriter {
         target = base.activity();
         writer = replica.writer();
         push = base.push();
+        batchLog = BatchPartition.of(replica, push.getId());
         // A server of release 0.2.0 would misplace the parts of these deltas in the next checkpoint.
         States.requireFormat(replica.host().state().get(), 3, "A checkpoint");
         HeldVersion held = push.hasOver() ? replica.view().version(push.getCheckpointOf()) : null;
@@ -126,11 +128,10 @@ final class CheckpointWriter {
     }
 
     private CompletableFuture<Step> append(Step step) {
-        Topic topic = Topic.batch(replica.id().datasetId(), push.getId());
         CompletableFuture<Long> end = CompletableFuture.completedFuture(endOffset);
         for (byte[] block : step.blocks()) {
             end = end.thenCombine(
-                    resources.log().append(topic, replica.id().partition(), block),
+                    batchLog.append(block),
                     (highest, offset) -> Math.max(highest, offset + 1));
         }
         return end.thenApply(reached -> {

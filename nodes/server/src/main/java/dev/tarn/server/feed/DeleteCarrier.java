@@ -1,7 +1,5 @@
 package dev.tarn.server.feed;
 
-import dev.tarn.log.Log;
-import dev.tarn.log.Topic;
 import dev.tarn.proto.RowPage;
 import dev.tarn.proto.ScanRows;
 import dev.tarn.server.delta.CarriedDeletes;
@@ -15,12 +13,12 @@ final class DeleteCarrier {
     private final long attempt;
     private final long position;
 
-    DeleteCarrier(Log log, ScanRows call, RowCursor cursor) {
+    DeleteCarrier(BatchPartition log, ScanRows call, RowCursor cursor) {
         deletes = cursor.deletesFor(call.getDeletesTo());
         attempt = call.getScanId();
         position = cursor.position();
         blocks = new BatchAppender(
-                log, Topic.batch(call.getDatasetId(), call.getDeletesTo()), call.getPartition(), attempt);
+                log, attempt);
     }
 
     /** Blocks while it reads. */

@@ -186,7 +186,7 @@ final class RowScans {
 
         private Filler filler(ScanRows call, RowCursor cursor) {
             if (call.getDeletesTo() != 0) {
-                return new DeleteCarrier(resources.log(), call, cursor)::fill;
+                return new DeleteCarrier(BatchPartition.of(replica, call.getDeletesTo()), call, cursor)::fill;
             }
             if (call.getBackup()) {
                 KeptKeys keys = cursor.keptKeys();

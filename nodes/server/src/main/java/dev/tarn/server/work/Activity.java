@@ -21,6 +21,7 @@ public final class Activity {
     private final @Nullable Activity parent;
     private final Consumer<Throwable> onCrash;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopping = new CompletableFuture<>();
     private boolean stopped;
     private int jobs;
 
@@ -69,9 +70,15 @@ public final class Activity {
         return stopped || (parent != null && parent.stopped());
     }
 
+    /** Cancels the future if this activity itself is stopped first. Any thread may call. */
+    public void cancelAtStop(CompletableFuture<?> future) {
+        CompletableFuture.anyOf(future, stopping).whenComplete((value, failure) -> future.cancel(false));
+    }
+
     /** Completes once its blocking jobs and those of its children have ended, after which their files may go. */
     public CompletableFuture<Void> stop() {
         stopped = true;
+        stopping.complete(null);
         count(0);
         return ended;
     }
