@@ -1,11 +1,11 @@
 package dev.tarn.push;
 
+import com.google.common.collect.Sets;
 import dev.tarn.log.Log;
 import dev.tarn.log.Topic;
 import dev.tarn.protocol.TarnException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -19,7 +19,7 @@ final class BlockSender {
     private final Topic topic;
     private final long windowBytes;
     private final Queue<Send> waiting = new ArrayDeque<>();
-    private final Set<CompletableFuture<Long>> appending = new LinkedHashSet<>();
+    private final Set<CompletableFuture<Long>> appending = Sets.newIdentityHashSet();
     private long bytesInFlight;
     private volatile @Nullable TarnException stopped;
 

@@ -39,7 +39,7 @@ final class BatchNotes {
     private static final String FOLDER = "tarn-1";
     private static final Pattern NOTE =
             Pattern.compile("([0-9]{1,18})-(?:saved|is-([0-9a-f]+)|([0-9]{1,18})-([0-9]{1,18})"
-            + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18}))");
+                    + "|to-(?<to>[0-9a-f]{16})|by-(?<by>[0-9]{1,18}))");
 
     private static final String WATCH = "ids-";
 
@@ -70,7 +70,8 @@ final class BatchNotes {
 
         /** Whether the writes include this batch and all before it. */
         boolean isAmong(SavedWrites writes) {
-            long lastAttemptMs = attempts.stream().mapToLong(Attempt::untilMs).max().orElse(Long.MAX_VALUE);
+            long lastAttemptMs =
+                    attempts.stream().mapToLong(Attempt::untilMs).max().orElse(Long.MAX_VALUE);
             return !wentElsewhere(writes.getDatasetId()) && Math.min(savedByMs, lastAttemptMs) < writes.getBeforeMs();
         }
     }
@@ -165,7 +166,9 @@ final class BatchNotes {
         var previous = list().lowerEntry(batch);
         boolean moved = own.wentElsewhere(datasetId);
         List<String> doubts = new ArrayList<>();
-        if (previous != null && previous.getValue().wentElsewhere(datasetId) && !previous.getValue().isAmong(restored)) {
+        if (previous != null
+                && previous.getValue().wentElsewhere(datasetId)
+                && !previous.getValue().isAmong(restored)) {
             doubts.add("Nothing shows that this one has the batches before " + batch + ". Only a .backup or an Avro"
                     + " export from after them can, if it is pushed without --as-of.");
         }

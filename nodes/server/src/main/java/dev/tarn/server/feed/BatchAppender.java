@@ -33,7 +33,7 @@ final class BatchAppender {
     }
 
     private void send() {
-        endOffset = endOffset.thenCombine(
-                log.append(builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
+        endOffset =
+                endOffset.thenCombine(log.append(builder.finish()), (highest, offset) -> Math.max(highest, offset + 1));
     }
 }

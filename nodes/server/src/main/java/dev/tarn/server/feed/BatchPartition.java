@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base null if the replica has none
  */
-record BatchPartition(Log log, Topic topic, int partition, @Nullable Activity base) {
+record BatchPartition(
+        Log log, Topic topic, int partition, @Nullable Activity base) {
     static BatchPartition of(HostedReplica replica, long pushId) {
         return new BatchPartition(
                 replica.host().resources().log(),

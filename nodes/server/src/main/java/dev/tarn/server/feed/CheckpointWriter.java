@@ -130,9 +130,7 @@ final class CheckpointWriter {
     private CompletableFuture<Step> append(Step step) {
         CompletableFuture<Long> end = CompletableFuture.completedFuture(endOffset);
         for (byte[] block : step.blocks()) {
-            end = end.thenCombine(
-                    batchLog.append(block),
-                    (highest, offset) -> Math.max(highest, offset + 1));
+            end = end.thenCombine(batchLog.append(block), (highest, offset) -> Math.max(highest, offset + 1));
         }
         return end.thenApply(reached -> {
             endOffset = reached;

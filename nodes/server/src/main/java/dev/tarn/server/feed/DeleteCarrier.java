@@ -17,8 +17,7 @@ final class DeleteCarrier {
         deletes = cursor.deletesFor(call.getDeletesTo());
         attempt = call.getScanId();
         position = cursor.position();
-        blocks = new BatchAppender(
-                log, attempt);
+        blocks = new BatchAppender(log, attempt);
     }
 
     /** Blocks while it reads. */

@@ -136,10 +136,7 @@ public final class Ingest {
                         ends,
                         topic::requireSameId,
                         options.confirm,
-                        States.pushBeneath(
-                                        dataset, States.currentVersion(dataset).getPushId())
-                                .orElse(Push.getDefaultInstance())
-                                .getRestoredWrites()),
+                        States.restoredWrites(dataset)),
                 new TopicFeed.Settings(
                         options.topic,
                         topic.sourceName(),
