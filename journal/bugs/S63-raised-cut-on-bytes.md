@@ -15,3 +15,5 @@ datasets of bytes skipped.
 **Cost.** A push whose cut is raised reads the records in between. It was not timed.
 
 **Test.** `CutsTest.aCutOfBytesIsNeverRaisedPastAWriteFromAfterItsTime`, which failed before.
+
+**Rerun.** Its script no longer shows it, in one run at d1e77f1e.

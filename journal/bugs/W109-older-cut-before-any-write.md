@@ -13,6 +13,8 @@ version's, so nothing was compared.
 **Options.** Offsets alone would bring H44 back: a version as of a time, or a restored one, has the stream's ends for its cut, however
 old its data is. The time alone would refuse a new cut after a version whose time lies ahead.
 
-**Cost.** None.
+**Cost.** None known.
 
 **Test.** `DoubtfulCutsTest.anOlderCutIsRefusedBeforeAnyWriteToo` and `aRestoreRefusesOnlyACutFromBeforeItsExport`. Both failed before.
+
+**Rerun.** Its script no longer shows it, in one run at d1e77f1e.

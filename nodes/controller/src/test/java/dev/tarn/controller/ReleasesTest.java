@@ -180,6 +180,17 @@ class ReleasesTest {
     }
 
     @Test
+    void anAcceptedLossKeepsTheCheckpointThatIsTheOnlyWayBack() {
+        create(DatasetSpec.newBuilder());
+        push(101);
+        checkpoint(102);
+        push(103);
+        run(command().setAcceptLoss(Nothing.getDefaultInstance()));
+        run(rollBack());
+        assertThat(kept()).containsExactly("4=103", "5=102");
+    }
+
+    @Test
     void noLossIsAcceptedDuringATrial() {
         create(DatasetSpec.newBuilder());
         push(101);

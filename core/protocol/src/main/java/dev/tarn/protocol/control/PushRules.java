@@ -61,7 +61,7 @@ final class PushRules {
         Push.Builder push = Push.newBuilder();
         if (begin.hasCheckpointOf()) {
             checkCheckpoint(dataset, begin.getCheckpointOf());
-            push.setCheckpointOf(begin.getCheckpointOf());
+            push.setCheckpointOf(begin.getCheckpointOf()).setSnapshot(States.inFormat(state, 3));
         } else {
             abortCheckpoint(dataset, "A push began");
             push.setOverStream(States.upgraded(state) && dataset.getStreamed());

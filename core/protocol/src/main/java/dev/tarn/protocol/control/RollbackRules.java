@@ -60,7 +60,7 @@ final class RollbackRules {
      * Makes a version that no server knows which still has the lost records, and so can't serve later sessions.
      *
      * <p>The log may have lost a checkpoint too, and one of release 0.2.0 needs writes after its cut that may be lost. So
-     * the oldest kept version that reads the same takes the place of the current one, and none is left to roll back to.
+     * the oldest kept version that reads the same takes the place of the current one, and few are left to roll back to.
      */
     static void renewAfterLoss(Dataset.Builder dataset, long offset) {
         PushRules.abortCheckpoint(dataset, "A loss of the log was accepted");
@@ -97,7 +97,9 @@ final class RollbackRules {
     private static void retireCheckpointsOfOthers(Dataset.Builder dataset, long beneath) {
         for (Version version : List.copyOf(dataset.getVersionsList())) {
             Push checkpoint = push(dataset, version);
-            if (checkpoint.hasCheckpointOf() && pushBeneath(dataset, version) != beneath) {
+            if (checkpoint.hasCheckpointOf()
+                    && pushBeneath(dataset, version) != beneath
+                    && !outlastsLoss(dataset, checkpoint, beneath)) {
                 dataset.removeVersions(Iterables.indexOf(
                         dataset.getVersionsList(), other -> other.getNumber() == version.getNumber()));
                 dataset.getVersionsBuilderList().stream()
@@ -106,6 +108,20 @@ final class RollbackRules {
             }
         }
         VersionRules.dropUnneeded(dataset);
+    }
+
+    /**
+     * One stays if no version beneath can take its place, and the served cut lies past all its writes. A lost one from after that
+     * cut gets written back, and would count twice over it.
+     */
+    private static boolean outlastsLoss(Dataset.Builder dataset, Push checkpoint, long beneath) {
+        return checkpoint.getSnapshot()
+                && dataset.getVersionsList().stream().noneMatch(version -> version.getPushId() == checkpoint.getOver())
+                && dataset.getVersionsList().stream()
+                        .filter(version -> pushBeneath(dataset, version) == beneath)
+                        .map(Version::getCutList)
+                        .allMatch(cut -> VersionRules.highest(cut, checkpoint.getMinPositionList())
+                                .equals(cut));
     }
 
     private static Version kept(Dataset.Builder dataset, long number) {

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlFoldTest {
@@ -134,6 +135,34 @@ class ControlFoldTest {
                     .as("as release 0.2.0 folds it")
                     .isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 25, true", "3, 24, false", "2, 25, false"})
+    void anAcceptedLossKeepsAnEarlierCheckpointOnlyIfItsWritesCantChange(int format, long servedCut, boolean kept) {
+        Found.Builder found = Found.newBuilder().setLogId(1);
+        found.getMembersBuilder().addAllServingRegions(REGIONS);
+        fold(ControlFold.record(found.build()));
+        state = state.toBuilder().setRaisedFormat(format).build();
+        run(begin(1, 100, 10));
+        finish(1);
+        Command.Builder checkpoint = begin(2, 200, 20);
+        checkpoint.getBeginPushBuilder().setCheckpointOf(1);
+        run(checkpoint);
+        Command.Builder seal = seal(2, 1000);
+        seal.getSealPushBuilder().addAllMinPosition(List.of(25L, 25L));
+        run(seal);
+        REGIONS.forEach(region -> heartbeat(region, 2L));
+        activate(2);
+        state = state.toBuilder().setRaisedFormat(3).build();
+        run(begin(3, 300, servedCut));
+        finish(3);
+
+        run(command().setAcceptLoss(NOTHING));
+
+        assertThat(dataset().getVersionsList())
+                .extracting(Version::getPushId)
+                .isEqualTo(kept ? List.of(2L, 3L) : List.of(3L));
     }
 
     @Test
