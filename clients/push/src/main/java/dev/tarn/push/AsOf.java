@@ -3,12 +3,15 @@ package dev.tarn.push;
 import dev.tarn.client.Cut;
 import dev.tarn.client.TarnClient;
 import dev.tarn.proto.BeginPush;
+import dev.tarn.proto.ClusterState;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Nothing;
 import dev.tarn.proto.Push;
 import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
+import dev.tarn.protocol.control.States;
+import dev.tarn.protocol.control.WriteRefusals;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -54,7 +57,7 @@ public final class AsOf {
                                 + " began, or restore it into a new dataset");
             }
             return CompletableFuture.completedFuture(BeginPush.newBuilder()
-                    .setExported(exported.toBuilder().clearUnservedColumns())
+                    .setExported(claims(exported, client, dataset))
                     .build());
         });
     }
@@ -63,8 +66,29 @@ public final class AsOf {
     public AsOf withEventsOf(Exported exported) {
         return new AsOf((client, dataset) -> request(client, dataset)
                 .thenApply(begin -> begin.toBuilder()
-                        .setExported(exported.toBuilder().clearUnservedColumns())
+                        .setExported(claims(exported, client, dataset))
                         .build()));
+    }
+
+    /** Which events the version of that push has, as its export says it. */
+    public static Exported.Builder eventsOf(ClusterState state, Dataset dataset, long pushId) {
+        Exported.Builder events = Exported.newBuilder();
+        States.push(dataset, pushId)
+                .filter(Push::hasEventsFromMs)
+                .map(Push::getEventsFromMs)
+                .ifPresent(events::setEventsFromMs);
+        WriteRefusals.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(events::setEventsUnknownBeforeMs);
+        return events;
+    }
+
+    /** JSON Lines don't say which events they have, so those of a version keep the rule of the one that they replace. */
+    private static Exported.Builder claims(Exported exported, TarnClient client, Dataset dataset) {
+        return exported.hasWrites() && !exported.hasAsOfMs()
+                ? eventsOf(
+                        client.admin().state(),
+                        dataset,
+                        States.currentVersion(dataset).getPushId())
+                : exported.toBuilder().clearUnservedColumns();
     }
 
     /** The moment that this stood for when that push began, for one that begins again. The dataset is as it was then. */

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
+import dev.tarn.cli.gateway.GatewayFixture;
 import dev.tarn.client.RecordWrite;
 import dev.tarn.client.TarnClient;
 import dev.tarn.local.LocalNode;
@@ -16,6 +18,7 @@ import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.States;
 import dev.tarn.records.Json;
 import dev.tarn.testing.CommandResult;
+import dev.tarn.testing.CommandRunner;
 import dev.tarn.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -238,6 +241,48 @@ class BackupIT {
         CommandResult older = cluster.run("push", "dated", night, "--as-of", "10m");
         assertThat(older.exitCode()).as(older.toString()).isEqualTo(1);
         assertThat(older.stderr()).contains("before version 1");
+    }
+
+    @Test
+    void jsonLinesThatArePushedBackKeepTheEventTimesOfTheVersionThatTheyReplace() throws IOException {
+        Instant midnight = Instant.now().minus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);
+        create("lines", schema(ID, A));
+        cluster.tarn("push", "lines", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", midnight.toString());
+        write("lines", RecordWrite.put("k", Map.of("a", 2)));
+        cluster.tarn("export", "lines", path("lines.jsonl"));
+
+        cluster.tarn("push", "lines", path("lines.jsonl"), "--as-of", "now");
+
+        Dataset restored = TarnClient.await(client.admin().describe("lines"));
+        assertThat(States.currentVersion(restored).getNumber()).isEqualTo(2);
+        assertThat(States.push(restored, States.currentVersion(restored).getPushId())
+                        .orElseThrow()
+                        .getEventsFromMs())
+                .isEqualTo(midnight.toEpochMilli());
+    }
+
+    @Test
+    void aBackupFromAMachineWithASlowClockStillRefusesAnOlderPush() throws Exception {
+        GatewayFixture.assumeInstalled("faketime", "--version");
+        create("slow", schema(ID, A));
+        write("slow", RecordWrite.put("k", Map.of("a", 2)));
+        ProcessBuilder export = cluster.command("export", "slow", path("slow.avro"));
+        // A killed process leaves faketime's semaphore behind, which fails the next one with its id.
+        String slowly = "rm -f /dev/shm/*faketime_s[eh]m_$$; exec faketime -m --exclude-monotonic -f -1h \"$@\"";
+        export.command(ImmutableList.<String>builder()
+                .add("sh", "-c", slowly, "sh")
+                .addAll(export.command())
+                .build());
+        export.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+        CommandResult exported = CommandRunner.run(export, "");
+        assertThat(exported.exitCode()).as(exported.toString()).isZero();
+        create("slow-copy", schema(ID, A));
+
+        cluster.tarn("push", "slow-copy", path("slow.avro"));
+
+        assertThat(cluster.run("push", "slow-copy", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", "30m")
+                        .stderr())
+                .contains("before version 1");
     }
 
     @Test

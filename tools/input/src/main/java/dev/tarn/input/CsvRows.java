@@ -8,6 +8,7 @@ import dev.tarn.protocol.ErrorCode;
 import dev.tarn.protocol.TarnException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class CsvRows implements ChunkReader<ObjectNode> {
     private final boolean doubtsQuotes;
     private final NullMarkers nulls;
     private final Warnings warnings;
+    /** The first row that has just the header's cells, and the first that has empty ones past them. */
+    private @Nullable Place exact;
+
+    private @Nullable Place padded;
     /** Thrown after the rows before it. */
     private @Nullable TarnException failure;
 
@@ -84,7 +89,27 @@ final class CsvRows implements ChunkReader<ObjectNode> {
                     .refuse("a quote that opens here takes in the next lines, which look like rows of their own. "
                             + CsvLines.QUOTES_ADVICE + "; if the cell does span those lines, --quotes standard");
         }
+        if (line != null) {
+            checkPadding(line, header.names().size());
+        }
         return line;
+    }
+
+    /** Some programs end every row with a delimiter. In only some rows, it is rather one within a cell that has shifted the rest. */
+    private void checkPadding(Line line, int columns) {
+        @Nullable String[] cells = line.cells();
+        if (exact == null && cells.length == columns) {
+            exact = line.place();
+        }
+        if (padded == null
+                && cells.length > columns
+                && Arrays.stream(cells, columns, cells.length).allMatch(cell -> cell == null || cell.isBlank())) {
+            padded = line.place();
+        }
+        if (exact != null && padded != null) {
+            throw padded.refuse("the row has more cells than the header's " + columns + ", unlike line "
+                    + exact.number() + ". Quote a cell that holds the delimiter, or end all rows alike");
+        }
     }
 
     private ObjectNode row(CsvHeader header, Line line) {

@@ -1,13 +1,17 @@
 package dev.tarn.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.primitives.Bytes;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.SavedWrites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
@@ -15,11 +19,18 @@ import org.apache.avro.generic.GenericDatumReader;
 /** What a file of {@code tarn export} says of its rows' age. Avro has metadata, and JSON Lines can say only what they are. */
 public final class ExportMark {
     /** Ends each line of JSON. Its readers pass over white space, and its other writers leave none like this. */
-    public static final String LINE_END = "\t \n";
+    private static final String LINE_END = "\t \n";
+
+    /** Of a batch alone, whose events go by its as-of time like those of any job's rows. */
+    private static final String BATCH_LINE_END = "\t" + LINE_END;
 
     private static final String KEY = "tarn.exported";
 
     private ExportMark() {}
+
+    public static String lineEnd(Exported exported) {
+        return exported.hasWrites() ? LINE_END : BATCH_LINE_END;
+    }
 
     public static void write(Exported exported, DataFileWriter<?> file) {
         file.setMeta(KEY, text(exported));
@@ -43,21 +54,26 @@ public final class ExportMark {
     static Optional<Exported> read(InputFile file) {
         return switch (file.format()) {
             case AVRO -> readAvro(file);
-            case JSON_LINES ->
-                startsWithMarkedLine(file) ? Optional.of(Exported.getDefaultInstance()) : Optional.empty();
+            case JSON_LINES -> readFirstLine(file);
             case EMPTY, PARQUET, CSV -> Optional.empty();
         };
     }
 
-    private static boolean startsWithMarkedLine(InputFile file) {
+    private static Optional<Exported> readFirstLine(InputFile file) {
         try (InputStream text = TextStream.of(file.path()).text()) {
-            int beforeLast = 0;
-            int last = 0;
+            byte[] last = {0, 0, 0, '\n'};
             for (int next = text.read(); next >= 0 && next != '\n' && next != '\r'; next = text.read()) {
-                beforeLast = last;
-                last = next;
+                System.arraycopy(last, 1, last, 0, 2);
+                last[2] = (byte) next;
             }
-            return beforeLast == LINE_END.charAt(0) && last == LINE_END.charAt(1);
+            String end = new String(last, ISO_8859_1);
+            return Stream.of(
+                            Exported.getDefaultInstance(),
+                            Exported.newBuilder()
+                                    .setWrites(SavedWrites.getDefaultInstance())
+                                    .build())
+                    .filter(kind -> end.endsWith(lineEnd(kind)))
+                    .findFirst();
         } catch (IOException | RuntimeException e) {
             throw Source.unreadable(file.name(), e);
         }

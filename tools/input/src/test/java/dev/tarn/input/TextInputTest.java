@@ -43,6 +43,7 @@ class TextInputTest {
                 "id\tname\tscore\n1\tZoë\t1.5\n2\t\t2\n",
                 "\n\nid,name,score\n\n1,Zoë,1.5\n,,\n2,,2\n\n",
                 "ID,name,score,\n1,Zoë,1.5,\n2,,2,\n",
+                "id,name,score\n1,Zoë,1.5,\n2,,2,\n",
                 "id, name, score\n1, Zoë, 1.5\n2, , 2\n",
                 "\"id\",\"name\",\"score\"\n\"1\",\"Zoë\",\"1.5\"\n\"2\",,\"2\"\n",
                 "{\"id\":1,\"name\":\"Zoë\",\"score\":1.5}\n{\"id\":2,\"score\":2}",
@@ -143,6 +144,8 @@ class TextInputTest {
         refuses(fresh, "id,score\n1,\"1,234.5\"\n", "line 2", "score", "grouped digits");
         refuses(fresh, "id,score\n1.0,2\n", "line 2", "key column", "without a point");
         refuses(typed, "id,name,score\n1,a\n", "line 2", "2 cells", "header has 3");
+        refuses(typed, "id,name,score\n1,a,\n2,b,7,\n", "line 3", "more cells", "unlike line 2");
+        refuses(typed, "id,name,score\n2,b,7,\n1,a,\n", "line 2", "more cells", "unlike line 3");
         refuses(typed, "id,name,score\n1,\"a,1\n", "line 2", "EOF");
         refuses(typed, "Report\nid,name,score\n", "line 1", "header", "'id'");
         refuses(typed, "id,name,name\n", "line 1", "two columns");

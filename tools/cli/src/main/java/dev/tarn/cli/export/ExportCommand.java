@@ -22,14 +22,15 @@ import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.config.Role;
 import dev.tarn.protocol.control.PushSchemas;
 import dev.tarn.protocol.control.States;
-import dev.tarn.protocol.control.WriteRefusals;
 import dev.tarn.protocol.get.GetReply;
+import dev.tarn.push.AsOf;
 import dev.tarn.push.PushColumns;
 import dev.tarn.status.DatasetRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -114,11 +115,17 @@ public final class ExportCommand extends Subcommand {
                 }
                 return false;
             }
-            boolean streamed =
-                    client.admin().state().getDatasetsOrDefault(name, dataset).getStreamed();
-            age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? System.currentTimeMillis() : 0));
             if (!out.isJson()) {
-                age.getWritesBuilder().setBeforeMs(wholeBeforeMs(client, scan));
+                LongSummaryStatistics now = clocks(client);
+                boolean streamed = client.admin()
+                        .state()
+                        .getDatasetsOrDefault(name, dataset)
+                        .getStreamed();
+                // The latest clock is the safe one: a push of older data is then refused.
+                long endMs = Math.max(now.getMax(), System.currentTimeMillis());
+                age.setAsOfMs(Math.max(version.getAsOfMs(), streamed ? endMs : 0))
+                        .getWritesBuilder()
+                        .setBeforeMs(scan.lagMs() == GetReply.UNKNOWN_LAG_MS ? 0 : now.getMin() - scan.lagMs());
             }
             long rows = out.finish(age.build());
             long stateLagMs = 1 + TimeUnit.NANOSECONDS.toMillis(ElapsedClock.nowNanos() - stateNanos);
@@ -127,33 +134,28 @@ public final class ExportCommand extends Subcommand {
         }
     }
 
-    /** By the log's clock if a log node tells it, and otherwise by this machine's. 0 if unknown. */
-    private long wholeBeforeMs(TarnClient client, ServerScan scan) {
+    /** The time by the log's clock on each node that tells it, or by this machine's if none does. */
+    private LongSummaryStatistics clocks(TarnClient client) {
         List<CompletableFuture<Long>> byLog = cluster().nodes(Role.LOG).stream()
                 .map(node -> client.admin()
                         .describeNode(node, CLOCK_TIMEOUT)
                         .handle((report, failure) ->
-                                failure == null && report.getClock().hasLogMs()
-                                        ? report.getClock().getLogMs() - scan.lagMs()
-                                        : 0))
+                                failure == null ? report.getClock().getLogMs() : 0))
                 .toList();
-        long beforeMs = byLog.stream()
+        LongSummaryStatistics times = byLog.stream()
                 .mapToLong(CompletableFuture::join)
                 .filter(timeMs -> timeMs > 0)
-                .min()
-                .orElseGet(() -> System.currentTimeMillis() - scan.lagMs());
-        return scan.lagMs() == GetReply.UNKNOWN_LAG_MS ? 0 : beforeMs;
+                .summaryStatistics();
+        if (times.getCount() == 0) {
+            times.accept(System.currentTimeMillis());
+        }
+        return times;
     }
 
     private static Exported.Builder age(ClusterState state, Dataset dataset, long pushId, long asOfMs) {
-        Exported.Builder age =
-                Exported.newBuilder().setAsOfMs(asOfMs).addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
-        States.push(dataset, pushId)
-                .filter(Push::hasEventsFromMs)
-                .map(Push::getEventsFromMs)
-                .ifPresent(age::setEventsFromMs);
-        WriteRefusals.eventsUnknownBeforeMs(state, dataset, pushId).ifPresent(age::setEventsUnknownBeforeMs);
-        return age;
+        return AsOf.eventsOf(state, dataset, pushId)
+                .setAsOfMs(asOfMs)
+                .addAllUnservedColumns(PushColumns.unserved(dataset, pushId));
     }
 
     private void report(ServerScan scan, Dataset dataset, long rows, StateAge state, long lagMs) {

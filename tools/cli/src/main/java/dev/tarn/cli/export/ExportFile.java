@@ -1,6 +1,7 @@
 package dev.tarn.cli.export;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.tarn.input.BackupFile;
 import dev.tarn.input.ExportMark;
@@ -45,6 +46,7 @@ public final class ExportFile implements Closeable {
     private final DataFileWriter<Object> avro = new DataFileWriter<>(new GenericDatumWriter<>());
     private final boolean backup;
     private final Exported age;
+    private final byte[] lineEnd;
     private int headerBytes;
     private long rows;
 
@@ -60,6 +62,7 @@ public final class ExportFile implements Closeable {
         }
         this.file = file;
         this.age = age;
+        lineEnd = ExportMark.lineEnd(age).getBytes(US_ASCII);
         backup = name(file).endsWith(BackupFile.ENDING);
         avroRows = isAvro(file) ? new AvroRows(codec) : null;
         draft = newTemporary();
@@ -98,7 +101,7 @@ public final class ExportFile implements Closeable {
                     .build());
             return;
         }
-        byte[] row = avroRows == null ? JsonLines.line(codec, key, value) : avroRows.encode(key, value);
+        byte[] row = avroRows == null ? JsonLines.line(codec, key, value, lineEnd) : avroRows.encode(key, value);
         try {
             append(row);
         } catch (IOException e) {

@@ -1,12 +1,9 @@
 package dev.tarn.cli.export;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
-import dev.tarn.input.ExportMark;
 import dev.tarn.records.DatasetCodec;
 import dev.tarn.records.Json;
 import dev.tarn.records.Row;
@@ -15,20 +12,18 @@ import java.util.List;
 
 /** Rows as the lines that a push takes. */
 final class JsonLines {
-    private static final byte[] END = ExportMark.LINE_END.getBytes(US_ASCII);
-
     private JsonLines() {}
 
     /** The key's columns and the value's fields, as one object. */
-    static byte[] line(DatasetCodec codec, byte[] key, byte[] value) {
+    static byte[] line(DatasetCodec codec, byte[] key, byte[] value, byte[] end) {
         ObjectNode head = head(codec, key, value);
         byte[] first = Json.write(json -> json.writeTree(head));
         byte[] rest = codec.isBytes() ? new byte[0] : codec.values().reader().toJson(value);
         if (rest.length <= "{}".length()) {
-            return Bytes.concat(first, END);
+            return Bytes.concat(first, end);
         }
         rest[0] = ',';
-        return Bytes.concat(Arrays.copyOf(first, first.length - 1), rest, END);
+        return Bytes.concat(Arrays.copyOf(first, first.length - 1), rest, end);
     }
 
     private static ObjectNode head(DatasetCodec codec, byte[] key, byte[] value) {

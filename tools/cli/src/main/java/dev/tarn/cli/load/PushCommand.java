@@ -128,11 +128,13 @@ public final class PushCommand extends Subcommand {
                 .orElse(job);
     }
 
-    /** Empty if the export adds nothing to what was given, as JSON Lines don't. */
+    /** Empty if the export adds nothing to what was given, as a batch in JSON Lines doesn't. */
     private Optional<AsOf> ageOf(Exported export, AsOf given) {
         return asOf == null
                 ? Optional.of(AsOf.exported(export))
-                : Optional.of(export).filter(Exported::hasAsOfMs).map(given::withEventsOf);
+                : Optional.of(export)
+                        .filter(kind -> kind.hasAsOfMs() || kind.hasWrites())
+                        .map(given::withEventsOf);
     }
 
     private PushJob beginAt(TarnClient client, InputFiles files, AsOf time) {

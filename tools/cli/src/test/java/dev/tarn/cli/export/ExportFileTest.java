@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Dataset;
 import dev.tarn.proto.Exported;
+import dev.tarn.proto.SavedWrites;
 import dev.tarn.records.DatasetCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +27,12 @@ class ExportFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"rows.jsonl", "rows.jsonl.gz"})
     void aPushKnowsAnExportOfJsonLines(String name) throws IOException {
-        Exported age = Exported.getDefaultInstance();
-        assertThat(export(name, age, age)).isPresent();
+        Exported batch = Exported.getDefaultInstance();
+        Exported version = Exported.newBuilder()
+                .setWrites(SavedWrites.getDefaultInstance())
+                .build();
+        assertThat(export("batch-" + name, batch, batch)).contains(batch);
+        assertThat(export(name, version, version)).contains(version);
     }
 
     @ParameterizedTest

@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The shared cluster, as users of its gateways see it. In JSON, single quotes stand for double ones. */
-final class GatewayFixture implements AutoCloseable {
+public final class GatewayFixture implements AutoCloseable {
     static final Path REPOSITORY = Installation.home().getParent();
     static final Path EXAMPLES = REPOSITORY.resolve("examples");
 
@@ -102,7 +102,7 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     /** Skips the test unless the command works here. */
-    static void assumeInstalled(String... command) {
+    public static void assumeInstalled(String... command) {
         boolean works;
         try {
             works = CommandRunner.run(new ProcessBuilder(command), "").exitCode() == 0;
