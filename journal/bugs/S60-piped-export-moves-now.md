@@ -25,3 +25,5 @@
 **Cost.** If it is an export, its push begins twice.
 
 **Test.** `UnfinishedFolderTest.aLoneFileOpensAtOnceUnlessItMustBeCheckedOrUnpackedWhole`, which failed before.
+
+**Rerun.** Its script no longer shows it, in two trials.

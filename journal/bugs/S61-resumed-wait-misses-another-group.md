@@ -15,3 +15,5 @@ first wait. By then the tombstone's id was forgotten and the row's was not, so t
 **Cost.** A restart or rebalance in the wait starts the 11 minutes again, as long as the ids in question are remembered.
 
 **Test.** `TopicFeedTest.aGroupThatWasStoppedInItsWaitOutwaitsWhatAnotherHasSentSince`, which failed before.
+
+**Rerun.** Its script gives up after 700 s, before the new wait ends. The feeds had not ended by then, a minute after the old wait would have, so the final value was not seen.

@@ -13,3 +13,5 @@
 **Cost.** A first `--add` feed beside a first push needs `--from-beginning`, as it does after it.
 
 **Test.** `IngestPositionIT.aRestoredDatasetIsNotFedAgainUnasked` now holds its first push, and failed before.
+
+**Rerun.** Its script ran out of time after the control and one of its two trials. The feed was refused in both, and the sums read 1.
