@@ -181,8 +181,8 @@ final class Cuts {
     }
 
     /**
-     * Offsets say whether such a cut is older than the current version's. Before the first write its time must say so too, since
-     * a version as of a time, or a restored one, then has the stream's ends for its cut, however old its data is.
+     * Offsets say whether such a cut is older than the current version's. Before the first write, a version as of a time or a
+     * restored one has the stream's ends for its cut, however old its data is. Over that, the cut's time must say so too.
      */
     private static BeginPush taken(Survey survey, BeginPush begin, long nowMs) {
         List<Long> cut = begin.getCutList();
@@ -194,7 +194,11 @@ final class Cuts {
             throw new TarnException(ErrorCode.INVALID, "The cut is not one of this dataset's stream");
         }
         boolean streamed = survey.dataset.getStreamed();
-        if (exceeds(current.getCutList(), cut) && (streamed || begin.getTimeMs() < current.getAsOfMs())) {
+        boolean byTime = !streamed
+                && States.push(survey.dataset, current.getPushId())
+                        .filter(push -> push.hasEventsFromMs() || push.hasRestoredWrites())
+                        .isPresent();
+        if (exceeds(current.getCutList(), cut) && (!byTime || begin.getTimeMs() < current.getAsOfMs())) {
             throw new TarnException(
                     ErrorCode.CONFLICT,
                     "The cut was taken before that of version " + current.getNumber()

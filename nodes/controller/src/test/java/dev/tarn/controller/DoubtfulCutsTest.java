@@ -197,9 +197,18 @@ class DoubtfulCutsTest {
     }
 
     @Test
+    void soIsOneFromBeforeAPushThatGaveNoTime() {
+        BeginPush.Builder monday = takeCut();
+        begin(BeginPush.newBuilder());
+        activate();
+        assertThatThrownBy(() -> begin(monday)).hasMessageContaining("before that of version 1");
+    }
+
+    @Test
     void aRestoreRefusesOnlyACutFromBeforeItsExport() {
         BeginPush.Builder before = takeCut();
         Exported.Builder exported = Exported.newBuilder().setAsOfMs(cluster.wallMs());
+        exported.getWritesBuilder().setDatasetId(DATASET_ID);
         BeginPush.Builder after = takeCut();
         begin(BeginPush.newBuilder().setExported(exported));
         activate();
