@@ -10,6 +10,9 @@ that the original push had held counted again: 10 for 5.
 **Fix.** The push of a version's JSON Lines keeps the rule of the version that it replaces, and is refused as of a time near any addition, like one of Avro. A batch's lines have a second
 tab in their mark, and go by `--as-of` as before, which is right for a job's rows.
 
+**A regression.** The first fix also took the rule of a new dataset, which has none. A tester, a model, showed that a copy then counted a late event twice. A dataset without rows
+goes by `--as-of` again (`AsOfTest.jsonLinesInADatasetWithoutRowsHaveTheEventsUpToTheirTime`).
+
 **Options.** Refusing JSON Lines wherever a dataset streams would stop the many that have no event times, and the control state doesn't say which those are.
 
 **Limits.** The rule is that of the exported version only if that is still served. JSON Lines that are pushed into another dataset, or over a later push, don't bring their own. Avro and a `.backup` do.

@@ -13,3 +13,5 @@
 **Cost.** A file in which only some rows end in a spare delimiter is refused.
 
 **Test.** `TextInputTest.namesTheLineAndTheCause`, which fails without the fix.
+
+**Rerun.** Its script no longer shows it.

@@ -64,10 +64,17 @@ public final class AsOf {
 
     /** The same moment, for the rows of an export, which says by itself which events they have. */
     public AsOf withEventsOf(Exported exported) {
-        return new AsOf((client, dataset) -> request(client, dataset)
-                .thenApply(begin -> begin.toBuilder()
-                        .setExported(claims(exported, client, dataset))
-                        .build()));
+        return new AsOf((client, dataset) -> {
+            CompletableFuture<BeginPush> moment = request(client, dataset);
+            // JSON Lines that are copied into a dataset without rows find no rule to keep, so the moment gives one.
+            boolean empty =
+                    !dataset.getStreamed() && States.currentVersion(dataset).getPushId() == 0;
+            return empty && !exported.hasAsOfMs()
+                    ? moment
+                    : moment.thenApply(begin -> begin.toBuilder()
+                            .setExported(claims(exported, client, dataset))
+                            .build());
+        });
     }
 
     /** Which events the version of that push has, as its export says it. */
