@@ -74,6 +74,7 @@ final class BlockSender {
         admitted.forEach(this::append);
     }
 
+    @SuppressWarnings("UndefinedEquals") // The set goes by identity.
     private void append(Send send) {
         TarnException reason = stopped;
         CompletableFuture<Long> appended =

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.kafka.clients.admin.Admin;
@@ -283,6 +284,21 @@ class BackupIT {
         assertThat(cluster.run("push", "slow-copy", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", "30m")
                         .stderr())
                 .contains("before version 1");
+    }
+
+    @Test
+    void aCompressedBackupTakesNoRewind() throws IOException {
+        create("packed", schema(ID, A), "--rewind", "6h");
+        cluster.tarn("push", "packed", file("night.jsonl", "{'id':'k','a':1}"), "--as-of", "1h");
+        cluster.tarn("export", "packed", path("packed.backup"));
+        try (var packed = new GZIPOutputStream(Files.newOutputStream(dir.resolve("packed.backup.gz")))) {
+            Files.copy(dir.resolve("packed.backup"), packed);
+        }
+
+        assertThat(cluster.tarn("push", "packed", path("packed.backup.gz"))
+                        .path("version")
+                        .asInt())
+                .isEqualTo(2);
     }
 
     @Test

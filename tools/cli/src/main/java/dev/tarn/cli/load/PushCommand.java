@@ -10,6 +10,8 @@ import dev.tarn.client.TarnClient;
 import dev.tarn.input.InputFiles;
 import dev.tarn.proto.Exported;
 import dev.tarn.proto.Push;
+import dev.tarn.protocol.ErrorCode;
+import dev.tarn.protocol.TarnException;
 import dev.tarn.protocol.control.States;
 import dev.tarn.push.AsOf;
 import dev.tarn.push.PushJob;
@@ -120,7 +122,17 @@ public final class PushCommand extends Subcommand {
                             .orElse(given));
         }
         // The rows may be as old as this moment, so the cut can't wait until they are read.
-        PushJob job = beginAt(client, files, given);
+        PushJob job;
+        try {
+            job = beginAt(client, files, given);
+        } catch (TarnException refused) {
+            if (asOf != null || refused.code() != ErrorCode.CONFLICT) {
+                throw refused;
+            }
+            // The rewind may be what was refused, and an export doesn't take that.
+            return beginAt(
+                    client, files, AsOf.exported(files.open(false).exported().orElseThrow(() -> refused)));
+        }
         Push begun = States.push(job.dataset(), job.target().pushId()).orElseThrow();
         return newPush(client, job)
                 .giveWayToBackup(files, export -> ageOf(export, given.asBegun(job.dataset(), begun)))
