@@ -14,4 +14,6 @@ names itself. It would have had the stream store copied in the base's place.
 
 **Cost.** None.
 
-**Test.** `EmbeddedScanTest.damageThatOnlyAScanMeetsIsRepaired`, which failed before for both kinds of store. It was not run on real processes.
+**Test.** `EmbeddedScanTest.damageThatOnlyAScanMeetsIsRepaired`, which failed before for both kinds of store.
+
+**Rerun.** The tester's script gave one `UNAVAILABLE`, and then a whole scan. So did 48 kinds of damage that another tester tried.

@@ -6,9 +6,10 @@
 
 **Cause.** Empty cells past the header's were forgiven row by row, for programs that end each row with a delimiter.
 
-**Fix.** A file is refused, with both lines' numbers, once it has shown a row with such cells and a row without.
+**Fix.** A file is refused, with both lines' numbers, once two rows differ in how many such cells they have. The first fix only compared some with none, and a tester, a model,
+shifted a row in a file whose rows all end in a delimiter.
 
-**Limits.** If the very first row is the shifted one, `tarn write` may have saved it before it reads the second. A push saves nothing.
+**Limits.** If the very first row is the shifted one, `tarn write` may have saved it before it reads the second. A push saves nothing. A file whose rows are all shifted alike, as one of one row may be, is also a sound one.
 
 **Cost.** A file in which only some rows end in a spare delimiter is refused.
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tarn.gateway.Catalog.Snapshot;
+import dev.tarn.known.KnownBug;
 import dev.tarn.proto.Dataset;
 import java.io.IOException;
 import java.net.Socket;
@@ -58,6 +59,20 @@ class LateChangesTest {
     }
 
     @Test
+    @KnownBug(value = "W113", failsWith = "the dataset that was deleted")
+    void aLateDefinitionBringsNoDeletedDatasetBack() throws IOException {
+        Dataset meanwhile = members().build();
+        gateway.datasets.deleteInAMinute("members");
+        afterAFreeze(DEFINE, () -> {
+            gateway.datasets.changeInAMinute(meanwhile);
+            gateway.datasets.deleteInAMinute("members");
+        });
+        assertThat(gateway.datasets.known("members").getId())
+                .as("the dataset that was deleted")
+                .isZero();
+    }
+
+    @Test
     void aLateDeletionStillDeletesTheDatasetThatItMeant() throws IOException {
         assertThat(afterAFreeze(DELETE, members().addSchemas("a later one").build()))
                 .startsWith("HTTP/1.1 200");
@@ -87,13 +102,17 @@ class LateChangesTest {
         return members;
     }
 
-    /** The gateway has taken the request's head, as its leave to go on shows. The connection stays open. */
     private String afterAFreeze(Call call, Dataset later) throws IOException {
+        return afterAFreeze(call, () -> gateway.datasets.changeInAMinute(later));
+    }
+
+    /** The gateway has taken the request's head, as its leave to go on shows. The connection stays open. */
+    private String afterAFreeze(Call call, Runnable meanwhile) throws IOException {
         String head = call.method() + " /v1/datasets/members HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
                 + "Content-Length: " + call.body().length() + "\r\n\r\n";
         try (Socket socket = TestGateway.send(gateway.httpPort, head + call.body())) {
             socket.getInputStream().skipNBytes("HTTP/1.1 100 Continue\r\n\r\n".length());
-            gateway.datasets.changeInAMinute(later);
+            meanwhile.run();
             gateway.datasets.woken.complete(null);
             return answer(socket);
         }

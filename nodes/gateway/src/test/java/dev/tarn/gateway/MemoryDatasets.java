@@ -140,6 +140,11 @@ final class MemoryDatasets implements Datasets, Catalog {
         datasets.put(later.getSpec().getName(), later);
     }
 
+    synchronized void deleteInAMinute(String name) {
+        nowMs += 60_000;
+        datasets.remove(name);
+    }
+
     @Override
     public synchronized Snapshot snapshot() {
         return new Snapshot(Map.copyOf(datasets), nowMs);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV or TSV with a header, as objects of text. */
@@ -22,10 +23,8 @@ final class CsvRows implements ChunkReader<ObjectNode> {
     private final boolean doubtsQuotes;
     private final NullMarkers nulls;
     private final Warnings warnings;
-    /** The first row that has just the header's cells, and the first that has empty ones past them. */
-    private @Nullable Place exact;
-
-    private @Nullable Place padded;
+    /** The first row that fits the header, perhaps with empty cells past it. */
+    private @Nullable Line firstFitting;
     /** Thrown after the rows before it. */
     private @Nullable TarnException failure;
 
@@ -98,17 +97,19 @@ final class CsvRows implements ChunkReader<ObjectNode> {
     /** Some programs end every row with a delimiter. In only some rows, it is rather one within a cell that has shifted the rest. */
     private void checkPadding(Line line, int columns) {
         @Nullable String[] cells = line.cells();
-        if (exact == null && cells.length == columns) {
-            exact = line.place();
+        if (cells.length < columns
+                || !Arrays.stream(cells, columns, cells.length).allMatch(cell -> cell == null || cell.isBlank())) {
+            return;
         }
-        if (padded == null
-                && cells.length > columns
-                && Arrays.stream(cells, columns, cells.length).allMatch(cell -> cell == null || cell.isBlank())) {
-            padded = line.place();
-        }
-        if (exact != null && padded != null) {
-            throw padded.refuse("the row has more cells than the header's " + columns + ", unlike line "
-                    + exact.number() + ". Quote a cell that holds the delimiter, or end all rows alike");
+        Line first = Objects.requireNonNullElse(firstFitting, line);
+        firstFitting = first;
+        if (cells.length != first.cells().length) {
+            boolean longer = cells.length > first.cells().length;
+            throw (longer ? line : first)
+                    .place()
+                    .refuse("the row has more cells than the header, and than line "
+                            + (longer ? first : line).place().number()
+                            + ". Quote a cell that holds the delimiter, or end all rows alike");
         }
     }
 

@@ -144,8 +144,9 @@ class TextInputTest {
         refuses(fresh, "id,score\n1,\"1,234.5\"\n", "line 2", "score", "grouped digits");
         refuses(fresh, "id,score\n1.0,2\n", "line 2", "key column", "without a point");
         refuses(typed, "id,name,score\n1,a\n", "line 2", "2 cells", "header has 3");
-        refuses(typed, "id,name,score\n1,a,\n2,b,7,\n", "line 3", "more cells", "unlike line 2");
-        refuses(typed, "id,name,score\n2,b,7,\n1,a,\n", "line 2", "more cells", "unlike line 3");
+        refuses(typed, "id,name,score\n1,a,\n2,b,7,\n", "line 3", "more cells", "than line 2");
+        refuses(typed, "id,name,score\n1,a,,\n2,b,7,,\n", "line 3", "more cells", "than line 2");
+        refuses(typed, "id,name,score\n2,b,7,\n1,a,\n", "line 2", "more cells", "than line 3");
         refuses(typed, "id,name,score\n1,\"a,1\n", "line 2", "EOF");
         refuses(typed, "Report\nid,name,score\n", "line 1", "header", "'id'");
         refuses(typed, "id,name,name\n", "line 1", "two columns");

@@ -1,0 +1,64 @@
+package dev.tarn.broker;
+
+import static dev.tarn.broker.LogCluster.eventually;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tarn.known.KnownBug;
+import dev.tarn.log.KafkaLog;
+import dev.tarn.log.Log;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(400)
+@Tag("long")
+class DamagedTailIT {
+    @Test
+    @KnownBug(value = "H103", failsWith = "the copies in sync after the truncation", racy = true)
+    void aDeposedLeaderWhoseUnsavedRecordsAreDamagedFollowsAgain(@TempDir Path root) throws Exception {
+        try (LogCluster cluster = new LogCluster(root, 3)) {
+            cluster.start(0, 1, 2);
+            cluster.awaitReady(0, 1, 2);
+            Sample sample = new Sample(cluster, 0, 1, 2);
+            Path file = sample.copy(0).segments().getLast().file();
+            long savedBytes = Files.size(file);
+            List<Path> full = List.of(root.resolve("log1.free"), root.resolve("log2.free"));
+            try (Log log = new KafkaLog(cluster.config, "east")) {
+                // Followers without room take no records, so the next stays unsaved.
+                for (Path free : full) {
+                    Files.writeString(free, String.valueOf(100 << 20));
+                }
+                Thread.sleep(500);
+                log.append(sample.topic, 0, Sample.value(0));
+                eventually("the leader has it", () -> Files.size(file) > savedBytes);
+                cluster.signal("STOP", 0);
+                try (FileChannel segment = FileChannel.open(file, WRITE)) {
+                    segment.write(ByteBuffer.allocate(64), savedBytes);
+                }
+                for (Path free : full) {
+                    Files.delete(free);
+                }
+                eventually(
+                        "the others save",
+                        () -> log.append(sample.topic, 0, Sample.value(1)).get() > 0);
+                cluster.signal("CONT", 0);
+            }
+
+            await().atMost(Duration.ofSeconds(25))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(
+                                    cluster.describe(sample.topic).getFirst().isr())
+                            .as("the copies in sync after the truncation")
+                            .hasSize(3));
+        }
+    }
+}
