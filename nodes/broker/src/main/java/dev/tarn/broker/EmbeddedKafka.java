@@ -74,7 +74,15 @@ final class EmbeddedKafka implements Supervised, AutoCloseable {
                 QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
                 new StandardFaultHandlerFactory(),
                 ServerSocketFactory.INSTANCE);
-        voter = new BenchingController(shared, new CleanElections(), stored._2());
+        voter = new BenchingController(
+                shared,
+                new CleanElections(),
+                stored._2(),
+                requests -> Resignations.screen(requests, this::isKnownVoter));
+    }
+
+    private boolean isKnownVoter(int node) {
+        return quorum().filter(quorum -> quorum.lists(node)).isPresent();
     }
 
     Uuid directoryId() {

@@ -100,9 +100,15 @@ record KafkaQuorum(KafkaRaftClient<?> raft, String clusterId, ReplicaKey self, T
     }
 
     boolean votes() {
-        return ((KRaftControlRecordStateMachine) field("partitionState"))
-                .lastVoterSet()
-                .isVoter(self);
+        return lastVoters().isVoter(self);
+    }
+
+    boolean lists(int voter) {
+        return lastVoters().voterIds().contains(voter);
+    }
+
+    private VoterSet lastVoters() {
+        return ((KRaftControlRecordStateMachine) field("partitionState")).lastVoterSet();
     }
 
     int epoch() {

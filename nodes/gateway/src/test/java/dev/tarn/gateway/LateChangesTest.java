@@ -61,13 +61,13 @@ class LateChangesTest {
     @Test
     @KnownBug(value = "W113", failsWith = "the dataset that was deleted")
     void aLateDefinitionBringsNoDeletedDatasetBack() throws IOException {
-        Dataset meanwhile = members().build();
-        gateway.datasets.deleteInAMinute("members");
-        afterAFreeze(DEFINE, () -> {
-            gateway.datasets.changeInAMinute(meanwhile);
-            gateway.datasets.deleteInAMinute("members");
+        Dataset.Builder meanwhile = members();
+        meanwhile.getSpecBuilder().setName("brief");
+        afterAFreeze(DEFINE, "brief", () -> {
+            gateway.datasets.changeInAMinute(meanwhile.build());
+            gateway.datasets.deleteInAMinute("brief");
         });
-        assertThat(gateway.datasets.known("members").getId())
+        assertThat(gateway.datasets.known("brief").getId())
                 .as("the dataset that was deleted")
                 .isZero();
     }
@@ -103,13 +103,14 @@ class LateChangesTest {
     }
 
     private String afterAFreeze(Call call, Dataset later) throws IOException {
-        return afterAFreeze(call, () -> gateway.datasets.changeInAMinute(later));
+        return afterAFreeze(call, "members", () -> gateway.datasets.changeInAMinute(later));
     }
 
     /** The gateway has taken the request's head, as its leave to go on shows. The connection stays open. */
-    private String afterAFreeze(Call call, Runnable meanwhile) throws IOException {
-        String head = call.method() + " /v1/datasets/members HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
-                + "Content-Length: " + call.body().length() + "\r\n\r\n";
+    private String afterAFreeze(Call call, String name, Runnable meanwhile) throws IOException {
+        String head =
+                call.method() + " /v1/datasets/" + name + " HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n"
+                        + "Content-Length: " + call.body().length() + "\r\n\r\n";
         try (Socket socket = TestGateway.send(gateway.httpPort, head + call.body())) {
             socket.getInputStream().skipNBytes("HTTP/1.1 100 Continue\r\n\r\n".length());
             meanwhile.run();

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kafka.server.ControllerApis;
 import kafka.server.ControllerServer;
 import kafka.server.SharedServer;
 import org.apache.kafka.common.ElectionType;
@@ -32,8 +34,21 @@ public final class BenchingController extends ControllerServer {
 
     private volatile CopyLimits limits = CopyLimits.NONE;
 
-    public BenchingController(SharedServer shared, KafkaConfigSchema schema, BootstrapMetadata bootstrap) {
+    private final Consumer<ControllerApis> beforeRequests;
+
+    public BenchingController(
+            SharedServer shared,
+            KafkaConfigSchema schema,
+            BootstrapMetadata bootstrap,
+            Consumer<ControllerApis> beforeRequests) {
         super(shared, schema, bootstrap);
+        this.beforeRequests = beforeRequests;
+    }
+
+    @Override
+    public void controllerApis_$eq(ControllerApis requests) {
+        beforeRequests.accept(requests);
+        super.controllerApis_$eq(requests);
     }
 
     void bench(Set<Integer> brokers) {
